@@ -16,7 +16,7 @@ func (b *Batch) LeftOfWait(i int) time.Duration {
 // ComputeChecksum covers all of a horizon, with the epoch of the renewal that has it.
 func (h *Horizon) ComputeChecksum(epoch uint64) uint32 {
 	in := checksumInputs.Get().(*checksumInput)
-	in.numbers(epoch, uint64(h.GrantedAt), uint64(h.ChangedAt))
+	in.numbers(epoch, h.TrueEpoch, uint64(h.GrantedAt), uint64(h.ChangedAt))
 	in.numbers(h.EarlierEpochs...)
 	return in.end()
 }
@@ -37,7 +37,7 @@ func (h *Horizon) Salted(epoch, salt uint64) *Horizon {
 	if h == nil || salt == 0 {
 		return h
 	}
-	salted := &Horizon{GrantedAt: h.GrantedAt, ChangedAt: h.ChangedAt}
+	salted := &Horizon{GrantedAt: h.GrantedAt, ChangedAt: h.ChangedAt, TrueEpoch: epoch}
 	for _, earlier := range h.EarlierEpochs {
 		salted.EarlierEpochs = append(salted.EarlierEpochs, earlier^salt) // mutant:C6-previousUnsalted
 	}

@@ -961,6 +961,7 @@ type Horizon struct {
 	EarlierEpochs []uint64 `protobuf:"fixed64,2,rep,packed,name=earlier_epochs,json=earlierEpochs,proto3" json:"earlier_epochs,omitempty"`
 	ChangedAt     int64    `protobuf:"varint,3,opt,name=changed_at,json=changedAt,proto3" json:"changed_at,omitempty"` // when the last of those made its last change, or zero if it made none
 	Checksum      uint32   `protobuf:"fixed32,4,opt,name=checksum,proto3" json:"checksum,omitempty"`                   // see proto/README.md
+	TrueEpoch     uint64   `protobuf:"varint,5,opt,name=true_epoch,json=trueEpoch,proto3" json:"true_epoch,omitempty"` // if the proxy has disguised the renewal's; it is for the renewals of later connections to name
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1019,6 +1020,13 @@ func (x *Horizon) GetChangedAt() int64 {
 func (x *Horizon) GetChecksum() uint32 {
 	if x != nil {
 		return x.Checksum
+	}
+	return 0
+}
+
+func (x *Horizon) GetTrueEpoch() uint64 {
+	if x != nil {
+		return x.TrueEpoch
 	}
 	return 0
 }
@@ -3867,14 +3875,16 @@ const file_request_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12*\n" +
 	"\x06leases\x18\x03 \x01(\v2\x12.bastion.v1.LeasesR\x06leases\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12-\n" +
-	"\ahorizon\x18\x05 \x01(\v2\x13.bastion.v1.HorizonR\ahorizon\"\x8a\x01\n" +
+	"\ahorizon\x18\x05 \x01(\v2\x13.bastion.v1.HorizonR\ahorizon\"\xa9\x01\n" +
 	"\aHorizon\x12\x1d\n" +
 	"\n" +
 	"granted_at\x18\x01 \x01(\x03R\tgrantedAt\x12%\n" +
 	"\x0eearlier_epochs\x18\x02 \x03(\x06R\rearlierEpochs\x12\x1d\n" +
 	"\n" +
 	"changed_at\x18\x03 \x01(\x03R\tchangedAt\x12\x1a\n" +
-	"\bchecksum\x18\x04 \x01(\aR\bchecksum\"N\n" +
+	"\bchecksum\x18\x04 \x01(\aR\bchecksum\x12\x1d\n" +
+	"\n" +
+	"true_epoch\x18\x05 \x01(\x04R\ttrueEpoch\"N\n" +
 	"\x06Leases\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x03R\asession\x12\x14\n" +
 	"\x05cache\x18\x02 \x01(\x03R\x05cache\x12\x14\n" +

@@ -709,6 +709,11 @@ func (m *Horizon) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TrueEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrueEpoch))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Checksum != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Checksum))
@@ -3595,6 +3600,9 @@ func (m *Horizon) SizeVT() (n int) {
 	}
 	if m.Checksum != 0 {
 		n += 5
+	}
+	if m.TrueEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TrueEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6543,6 +6551,25 @@ func (m *Horizon) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Checksum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrueEpoch", wireType)
+			}
+			m.TrueEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TrueEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -362,6 +362,13 @@ class Cache(SessionTest):
                 self.renew_with_horizon(epoch, horizon)
                 self.assertEqual(self.cached("/f") is not None, is_kept)
 
+    def test_a_cache_outlives_a_failover_though_its_last_connection_salted_the_epoch(self) -> None:
+        self.renew_with_horizon(12345, m.Horizon(1000, true_epoch=5))
+        self.fill("/f", 1)
+        self.wait(5)
+        self.renew_with_horizon(7, m.Horizon(1, [5], 1))
+        self.assertIsNotNone(self.cached("/f"))
+
     def test_reads_wait_for_a_renewal_while_there_is_no_master(self) -> None:
         self.renew_with_horizon(5, m.Horizon(1000))
         self.fill("/f", 1)

@@ -32,7 +32,8 @@ type lease struct {
 	epoch  uint64 // of the latest renewal
 	inTime bool   // some of the cache lease was left when that came
 	// horizon is when that renewal's cache lease ends by its master's term clock. It is zero if that is not known, or the renewal came too late.
-	horizon int64
+	horizon   int64
+	trueEpoch uint64 // that came with it, if the proxy had salted the epoch; otherwise zero
 	// unservedAt is when the session was last known to have no way to a master.
 	unservedAt clock.Instant
 }
@@ -114,7 +115,7 @@ func (l *lease) leavesGap(r *pb.Renewal) bool {
 // that no master since has made any, but the renewal's own. A change before the horizon waited for us to hear of it.
 func (l *lease) missedNothingBefore(r *pb.Renewal) bool {
 	h := r.SoundHorizon()
-	i := slices.Index(h.GetEarlierEpochs(), l.epoch)
+	i := slices.IndexFunc(h.GetEarlierEpochs(), func(e uint64) bool { return e == l.epoch || e == l.trueEpoch })
 	if i < 0 || l.horizon == 0 { // mutant:C6-unnamed
 		return false
 	}
@@ -160,6 +161,7 @@ func (l *lease) extend(r *pb.Renewal, overloaded bool) {
 	l.horizon = 0
 	if h := r.SoundHorizon(); h != nil && l.now < sentAt.Add(clock.LessDrift(cacheLease)-lost) { // mutant:C6-lateHorizon
 		l.horizon = h.GrantedAt + int64(clock.LessDrift(cacheLease)) // mutant:C6-extend
+		l.trueEpoch = h.TrueEpoch
 	}
 	// A deadline in the past would be taken for a late timer.
 	l.renewAt = min(l.renewAt, max(l.lastKeepAlive.Add(l.renewEvery), l.now))

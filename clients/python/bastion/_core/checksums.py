@@ -89,7 +89,7 @@ def _renewal(renewal: messages.Renewal) -> bytes:
 
 
 def of_horizon(epoch: int, horizon: messages.Horizon) -> int:
-    numbers = (epoch, horizon.granted_at, horizon.changed_at, *horizon.earlier_epochs)
+    numbers = (epoch, horizon.true_epoch, horizon.granted_at, horizon.changed_at, *horizon.earlier_epochs)
     return zlib.crc32(struct.pack(f"<{len(numbers)}Q", *numbers))
 
 

@@ -53,6 +53,7 @@ class Leases:
         self.state = State.OPENING  # as of now
         self.epoch = 0  # of the latest renewal
         self._horizon = 0  # when its cache lease ends by its master's term clock; zero if that is not known, or it came too late
+        self._true_epoch = 0  # that came with it, if the proxy had salted the epoch
         self._in_time = False  # some of the cache lease was left when it came
         self.unserved_at = 0  # when the session was last known to have no way to a master
         # Each is counted from when a KeepAlive was sent (L2), and goes back only for a step of the wall clock.
@@ -113,9 +114,10 @@ class Leases:
 
     def missed_nothing_before(self, horizon: messages.Horizon | None) -> bool:
         """Report whether our last master made no change past our horizon, and no master since has made any, but the renewal's own (C6)."""
-        if horizon is None or self._horizon == 0 or self.epoch not in horizon.earlier_epochs:
+        ours = {self.epoch, self._true_epoch}
+        if horizon is None or self._horizon == 0 or ours.isdisjoint(horizon.earlier_epochs):
             return False
-        made_changes = self.epoch == horizon.earlier_epochs[-1]
+        made_changes = horizon.earlier_epochs[-1] in ours
         return not made_changes or horizon.changed_at < self._horizon
 
     def extend(self, sent_at: int, leases: messages.Leases, horizon: messages.Horizon | None, *, overloaded: bool) -> None:
@@ -127,6 +129,7 @@ class Leases:
         self._in_time = self.covers_cache(self.now)
         in_time = self.now < sent_at + cache_lease - lost
         self._horizon = horizon.granted_at + cache_lease if horizon and in_time else 0
+        self._true_epoch = horizon.true_epoch if horizon else 0
         self.sure_until = max(self.sure_until, sent_at + less_drift(min(leases.session, MAX_SESSION_LEASE)) - lost)
         self.session_until = max(self.session_until, self.sure_until)
         self.grace_until = max(self.grace_until, sent_at + leases.session + leases.grace)

@@ -41,6 +41,7 @@ class Horizon:
     earlier_epochs: list[int] = repeated(2, "fixed64")
     changed_at: int = scalar(3, "uint")
     checksum: int = scalar(4, "fixed32")
+    true_epoch: int = scalar(5, "uint")
 
 
 @dataclass(slots=True)
