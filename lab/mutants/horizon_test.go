@@ -32,7 +32,7 @@ var horizonMutants = []mutant{
 	{"C6", "the rise of the version is no change", recentEpochs,
 		edit("C6-riseUntimed", " || raisesVersion", "")},
 	{"C6", "the horizon is counted from later than the master waits", script("cache_horizon"),
-		edit("C6-horizonAt", "a.batch.ArrivedAt", "a.batch.ArrivedAt.Add(m.sessions.LongestCacheLease())")},
+		edit("C6-horizonAt", "a.at", "a.at.Add(w.leases.LongestCacheLease())")},
 	{"C6", "renewals that share a horizon have the latest", catcher{"master", "TestRenewalsInTheShortFormHaveTheEarliestHorizon"},
 		always("C6-leastHorizon")},
 	{"C6", "a proxy salts the epoch, but not the earlier ones", catcher{"relay", "TestEarlierEpochsAreSaltedWithThePresent"},

@@ -40,22 +40,27 @@ func (a *absentWatchers) add(now clock.Instant, r shard.Read) {
 
 // wakeAbsent has a name's watchers looked at again.
 func (iv *invalidator) wakeAbsent(now clock.Instant, name string) {
-	if watchers := iv.absent.byName[name]; watchers != nil {
-		delete(iv.absent.byName, name)
-		iv.fanouts.addWatchers(now, now, watchers)
-	}
+	iv.mu.Lock()
+	watchers := iv.absent.byName[name]
+	delete(iv.absent.byName, name)
+	iv.mu.Unlock()
+	iv.fanouts.addWatchers(now, now, watchers)
 }
 
 // wakeName is for a name that has changed with no invalidation. A watcher needs no interest to wait here, or behind a pending write.
 func (iv *invalidator) wakeName(now clock.Instant, name string) {
 	if w := iv.pending.Get(name); w != nil { // mutant:P9-wakePath
+		stripe := iv.pending.stripeOf(name)
+		stripe.Lock()
 		iv.wake(now, w)
+		stripe.Unlock()
 	}
 	iv.wakeAbsent(now, name)
 }
 
 // wakeAbsentWithin is for subtrees that an import has published. Until then none of their names could be cached.
 func (iv *invalidator) wakeAbsentWithin(now clock.Instant, roots []string) {
+	iv.stopShards()
 	isRoot := map[string]bool{}
 	for _, root := range roots {
 		isRoot[root] = true

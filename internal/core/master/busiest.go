@@ -23,22 +23,14 @@ const (
 // busiest estimates who asks for what, from a sample of the requests.
 type busiest struct {
 	reads, changes traffic
-	changeSampler  stats.Sampler
-	readSamplers   []*stats.Sampler // one for each reader
+	samplers       []*stats.Sampler // two for each shard
 	decayedAt      clock.Instant
 	seconds        float64 // that had been watched by then, decayed as the requests are
 }
 
 type traffic struct {
-	mu                sync.Mutex // for readers, which add to it side by side
+	mu                sync.Mutex // for shards, which add to it side by side
 	files, principals stats.Top
-}
-
-// countChange is on the path of every change, and nearly always does nothing. The session is nil if it has ended.
-func (b *busiest) countChange(sess *state.Session, r *pb.Request) {
-	if !b.changeSampler.Skip() {
-		b.changes.add(sess, r, b.changeSampler.Take())
-	}
 }
 
 func (t *traffic) add(sess *state.Session, r *pb.Request, weight float64) {
@@ -75,8 +67,7 @@ func (b *busiest) decay(now clock.Instant) {
 	}
 	factor := math.Exp(-elapsed.Seconds() / decayTime.Seconds())
 	b.decayedAt, b.seconds = now, (b.seconds+elapsed.Seconds())*factor
-	b.changeSampler.Relax()
-	for _, sampler := range b.readSamplers {
+	for _, sampler := range b.samplers {
 		sampler.Relax()
 	}
 	for _, t := range []*traffic{&b.reads, &b.changes} {

@@ -14,6 +14,7 @@ package master
 
 import (
 	"cmp"
+	"sync"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -48,7 +49,7 @@ const (
 // A changeHistory is what is remembered of a name that has cachers and has lately changed.
 type changeHistory struct {
 	busy      bool
-	calming   bool          // it stops being busy at the next meeting
+	calming   bool          // it stops being busy once the coordinator hears
 	changedAt clock.Instant // when a change was last applied
 	cachers   int           // the sessions with an interest in it, as of the last change
 	// Since then, or since it stopped being busy: the answers with leave to cache or,
@@ -80,12 +81,16 @@ func (h *changeHistory) noteAnswer(cacheable bool, readers int) (calms bool) {
 
 // A fanoutBudget counts the frames of all fan-outs against the time that proxies have for them.
 type fanoutBudget struct {
-	rate   int // frames a second for each proxy; zero for framesPerLink
+	rate int // frames a second for each proxy; zero for framesPerLink
+
+	mu     sync.Mutex // for shards spend it too
 	bucket share.Bucket
 }
 
 func (b *fanoutBudget) spend(now clock.Instant, frames, links int) {
 	cost := share.Cost(frames, links*cmp.Or(b.rate, framesPerLink))
+	b.mu.Lock()
+	defer b.mu.Unlock()
 	b.bucket.Charge(now, min(cost, fanoutSavings+maxWatchersLag-b.bucket.Debt(now)))
 }
 
@@ -109,5 +114,7 @@ func sessionsAmong(watchers []shard.Read) int {
 
 // overdraft returns how long it will be until there is some left. It is not positive if there is now.
 func (b *fanoutBudget) overdraft(now clock.Instant) time.Duration {
+	b.mu.Lock()
+	defer b.mu.Unlock()
 	return b.bucket.Debt(now) - fanoutSavings
 }

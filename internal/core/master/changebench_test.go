@@ -145,7 +145,6 @@ func (r *changeBench) uplink(token uint64, up *pb.Uplink) *pb.Uplink {
 }
 
 func (r *changeBench) receive(up master.Screened) {
-	r.master.RefuseAdministrators(master.LinkID(up.Tracker-1), up.Uplink)
 	r.master.ReceiveScreened(r.now, master.LinkID(up.Tracker-1), up)
 }
 
@@ -199,11 +198,10 @@ func (r *changeBench) millisecond(calls []*pb.Uplink, interests []*pb.Interest) 
 		screened = append(screened, master.Screen(up))
 	}
 	r.timed("receive", func() {
-		for part := range slices.Chunk(screened, state.PrefetchChanges) {
-			r.master.Prefetch(part)
-			for _, up := range part {
-				r.receive(up)
-			}
+		for _, up := range screened {
+			r.master.Deliver(r.now, master.LinkID(up.Tracker-1), up)
+		}
+		for r.master.Collect(r.now) {
 		}
 	})
 	for _, up := range r.acks {
@@ -215,10 +213,7 @@ func (r *changeBench) millisecond(calls []*pb.Uplink, interests []*pb.Interest) 
 		batch.AddedInterests = interests
 		var plan *state.Plan
 		var outcomes []state.Outcome
-		r.timed("prepare", func() {
-			plan = r.state.Plan(r.term, batch)
-			r.master.PrepareToFinish()
-		})
+		r.timed("prepare", func() { plan = r.state.Plan(r.term, batch) })
 		r.timed("apply", func() { outcomes = r.state.Install(plan) })
 		r.timed("finish", func() { r.master.Applied(r.now, outcomes) })
 		r.applied += len(outcomes)

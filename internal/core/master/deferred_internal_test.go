@@ -14,7 +14,7 @@ func TestReadersTakeTheirDeferredCallsSideBySide(t *testing.T) {
 	var readers sync.WaitGroup
 	for range 2 {
 		readers.Go(func() {
-			rd := &reader{state: state.New(), admission: shared}
+			rd := &reader{state: &state.New().View, admission: shared}
 			for range turns {
 				rd.deferred.Push("alice", 0, deferredCall{principal: "alice"})
 				for !rd.deferred.IsEmpty() {

@@ -14,11 +14,12 @@ var errPagesUnsent = pb.Errorf(pb.Code_OVERLOADED, "the master has too many page
 
 // Sent follows each Flush. It says that what was flushed before some time has left, and takes no more memory.
 func (m *Master) Sent(now, before clock.Instant) {
-	if !m.IsMeeting() || m.agenda.isUnflushed { // the shards still have pages
+	m.workers.sentBefore.Store(int64(min(before, now)))
+	if m.ShardsFlushThemselves() {
 		return
 	}
-	for _, rd := range m.readers {
-		rd.unsent.Flushed(now, before)
+	for _, w := range m.workers.all {
+		w.noteSent(now, before)
 	}
 }
 

@@ -48,12 +48,10 @@ func (rd *reader) awaitContents(sess *state.Session, r shard.Read) {
 	f.waiting.Set(r.Name, append(others, r))
 }
 
-// NextFetches returns up to limit of those that reads are waiting for, or none while the shards run.
+// NextFetches returns up to limit of those that reads are waiting for.
 func (m *Master) NextFetches(limit int) []*state.Fetch {
-	if !m.IsMeeting() {
-		return nil
-	}
 	var paths []string
+	m.fetches.mu.Lock()
 	for f := &m.fetches; f.wanted.Len() > 0 && len(paths) < limit; {
 		f.wanted.Pop(func(path string) int {
 			if f.waiting.Get(path) != nil {
@@ -62,12 +60,15 @@ func (m *Master) NextFetches(limit int) []*state.Fetch {
 			return fetchCost
 		})
 	}
+	m.fetches.mu.Unlock()
 	return m.state.Contents.FetchAll(paths)
 }
 
 // takeIfResident returns the reads that wait for a name, if they need wait no longer. It is also called for each
 // name that a change has touched. New contents are in memory, so a file that keeps changing cannot outrun its readers.
 func (m *Master) takeIfResident(name string) []shard.Read {
+	m.fetches.mu.Lock()
+	defer m.fetches.mu.Unlock()
 	reads := m.fetches.waiting.Get(name)
 	if reads == nil || m.state.Contents.IsSpilled(name) {
 		return nil

@@ -13,7 +13,7 @@ import (
 func TestReadsWhoseContentsCrowdEachOtherOutAreFetchedAtMostTwice(t *testing.T) {
 	r := newRig(t, version.Floor)
 	r.state = state.NewWith(state.ContentsLimits{}) // so only the last to be fetched is in memory
-	r.shards = master.Shards{Count: 2, RunFrom: 1, Runner: &r.runner}
+	r.shards = master.Shards{Count: 2, LightLoad: master.NeverLight, Runner: &r.runner}
 	r.takeOver()
 	sess, contents := r.sessions("p", 1)[0], []byte("contents")
 	paths := []string{"/a", "/b", "/c", "/d"}

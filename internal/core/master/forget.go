@@ -42,7 +42,7 @@ func (m *Master) removeInterests(r removal) {
 	case !ok:
 		r.caller.Fail(m.admission.pools.errReadsFull)
 		return
-	case !slices.ContainsFunc(r.forgets, remains) && !m.admission.rates.admitsNoOpRemoval(m.now, sess.Principal(), m.state.Accounts.Quota(sess)):
+	case !slices.ContainsFunc(r.forgets, remains) && !m.admission.admitsNoOpRemoval(m.now, sess):
 		r.charge.Release()
 		r.caller.Fail(errNoOpRemovalRate)
 		return

@@ -14,6 +14,7 @@ package master
 
 import (
 	"math"
+	"sync"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -29,20 +30,33 @@ const (
 )
 
 // A termClock is a master's own clock, counted from when it took office, plus a lead that only grows. Every reading is above zero.
+// Shards read it side by side.
 type termClock struct {
-	began  clock.Instant
+	began clock.Instant
+
+	mu     sync.Mutex
 	latest clock.Instant // the highest time at which it has been read
 	lead   time.Duration
 }
 
 // at returns the reading for a time that may have passed.
 func (c *termClock) at(t clock.Instant) int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.atLocked(t)
+}
+
+func (c *termClock) atLocked(t clock.Instant) int64 {
 	c.latest = max(c.latest, t)
 	return int64(max(t.Sub(c.began), 0) + c.lead + 1)
 }
 
 // read returns a reading that is no less than any before.
-func (c *termClock) read(now clock.Instant) int64 { return c.at(max(now, c.latest)) }
+func (c *termClock) read(now clock.Instant) int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.atLocked(max(now, c.latest))
+}
 
 // forEntry returns what an entry that is proposed now must bear. That is no less than any reckoning that has been heard.
 func (c *termClock) forEntry(now clock.Instant) int64 {
@@ -59,6 +73,8 @@ func (c *termClock) hearReckoning(now clock.Instant, reckoning int64, cacheLease
 	if reckoning > 0 {
 		behind = time.Duration(reckoning - c.forEntry(now))
 	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	c.lead = min(c.lead+min(max(behind, 0), cacheLease), maxLead)
 }
 

@@ -51,11 +51,8 @@ type laneTrimmer struct {
 	nextSlot int                        // of the sessions that it has yet to adopt
 }
 
-// noteChange takes each change that arrives, and each repeat of one.
+// noteChange takes each change that arrives, and each repeat of one, if its session has or will have more than leastTrimmed lanes.
 func (t *laneTrimmer) noteChange(now clock.Instant, sess *state.Session, c *pb.Command) {
-	if max(sess.Lanes(), int(c.Change.Lane)+1) <= leastTrimmed {
-		return
-	}
 	use := t.follow(now, sess)
 	use.lanes = max(use.lanes, c.Change.Lane+1)
 	use.firstRequest = min(use.firstRequest, c.Request)
@@ -123,7 +120,7 @@ func (t *laneTrimmer) look(now clock.Instant, sess *state.Session, isBusy bool) 
 
 // trimLanes starts one Tick's trimming.
 func (m *Master) trimLanes() {
-	trims := m.lanes.tick(m.now, &m.admission.admitted)
+	trims := m.admission.lanes.tick(m.now, &m.admission.admitted)
 	if m.batcher.version < state.TrimLanesVersion { // mutant:trim-version
 		return
 	}

@@ -4,6 +4,7 @@ package master
 // that need a new one into groups, and the coordinator admits and logs each group whole. So it does little for each read.
 
 import (
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/master/shard"
 	"github.com/tallowmere/bastion/internal/core/share"
 	"github.com/tallowmere/bastion/internal/core/state"
@@ -42,39 +43,51 @@ func (rd *reader) awaitInterest(sess *state.Session, r shard.Read) bool {
 }
 
 func (rd *reader) groupFor(sess *state.Session) *interestGroup {
-	if n := len(rd.interests); n > 0 {
-		if last := rd.interests[n-1]; last.principal == sess.Principal() && last.size < maxGroupSize {
+	if n := len(rd.results.interests); n > 0 {
+		if last := rd.results.interests[n-1]; last.principal == sess.Principal() && last.size < maxGroupSize {
 			return last
 		}
 	}
 	g := &interestGroup{principal: sess.Principal(), used: rd.state.MemoryOf(sess)}
-	rd.interests = append(rd.interests, g)
+	rd.results.interests = append(rd.results.interests, g)
 	return g
 }
 
 // logInterests takes a group to the log, or else gives its reads back with the reason.
 func (m *Master) logInterests(g *interestGroup) {
-	a := m.admission
-	noRoom := a.memory.refuse(g.principal, g.used, toCache)
-	if noRoom == nil && !a.space.admitsInterests(m.now, g.principal, len(g.reads), g.nameBytes) {
-		noRoom = errDisksBehind
-	}
-	if noRoom != nil {
+	if noRoom := m.admission.admitInterests(m.now, g); noRoom != nil {
 		for i := range g.reads {
 			g.reads[i].NoRoom = noRoom
 		}
-		m.shards.Resume(g.reads)
+		m.resume(g.reads)
 		return
 	}
-	g.charge = a.memory.coming.Force(g.principal, g.growth)
 	m.batcher.addInterests(g)
+}
+
+// admitInterests charges for a group, or returns why there is no room for it.
+func (a *admission) admitInterests(now clock.Instant, g *interestGroup) *pb.Error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if noRoom := a.memory.refuse(g.principal, g.used, toCache); noRoom != nil {
+		return noRoom
+	}
+	if !a.space.admitsInterests(now, g.principal, len(g.reads), g.nameBytes) {
+		return errDisksBehind
+	}
+	g.charge = a.memory.coming.Force(g.principal, g.growth)
+	return nil
 }
 
 // resumeInterests gives back the reads of an entry that has been applied.
 func (m *Master) resumeInterests(groups []*interestGroup) {
+	m.admission.mu.Lock()
 	for _, g := range groups {
 		g.charge.Release()
-		m.shards.Resume(g.reads)
+	}
+	m.admission.mu.Unlock()
+	for _, g := range groups {
+		m.resume(g.reads)
 	}
 	m.runShardsIfLight()
 }

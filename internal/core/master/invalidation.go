@@ -58,7 +58,6 @@ func (iv *invalidator) start(now clock.Instant, name string, expiredBy clock.Ins
 	}
 	inv := iv.newInvalidation(now, message, cachers)
 	iv.stats.CachersInvalidated += uint64(len(cachers))
-	iv.sessions.Register(&inv.CacherList)
 	iv.budget.spend(now, len(cachers), iv.proxies())
 	if len(cachers) <= sentAtOnce {
 		iv.send(now, inv, len(cachers))
@@ -81,12 +80,12 @@ func (iv *invalidator) newInvalidation(now clock.Instant, message *pb.Invalidati
 // of them just after a failover, and spares us a roll call.
 func (iv *invalidator) send(now clock.Instant, inv *invalidation, most int) (sent int) {
 	for ; inv.sent < len(inv.Cachers) && sent < most; inv.sent++ {
-		c := inv.Cachers[inv.sent]
-		if now >= c.Until {
+		c := &inv.Cachers[inv.sent]
+		if now >= c.Until() {
 			continue
 		}
-		if lease := iv.sessions.Of(c.Session); lease.Reachable() {
-			lease.Route.Invalidate(inv.Message, c.Session.Token)
+		if route := iv.sessions.RouteOf(c.Session); route != nil {
+			route.Invalidate(inv.Message, c.Session.Token)
 		} else {
 			iv.links.Offer(inv.Message, c.Session.Token)
 		}
@@ -101,12 +100,13 @@ func (iv *invalidator) advance(now clock.Instant, inv *invalidation) {
 	if len(inv.Cachers) == 0 {
 		return
 	}
-	last := inv.Cachers[len(inv.Cachers)-1]
+	last := &inv.Cachers[len(inv.Cachers)-1]
+	isSilent := last.Until() != 0
 	iv.sessions.DropDone(now, &inv.CacherList)
 	if inv.open() {
 		return
 	}
-	iv.countEnd(now, inv, last.Session, last.Until != 0)
+	iv.countEnd(now, inv, last.Session, isSilent)
 	iv.unblock(inv)
 }
 

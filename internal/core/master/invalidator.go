@@ -1,12 +1,10 @@
 package master
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 
 	"github.com/tallowmere/bastion/internal/clock"
-	"github.com/tallowmere/bastion/internal/core/flat"
 	"github.com/tallowmere/bastion/internal/core/master/lease"
 	"github.com/tallowmere/bastion/internal/core/master/link"
 	"github.com/tallowmere/bastion/internal/core/master/shard"
@@ -34,27 +32,27 @@ type invalidator struct {
 	sessions *lease.Table
 	links    *link.Table
 	stats    *Stats
+	// stopShards has them stand still, until the links have been flushed.
+	stopShards func()
 
-	pending   flat.Map[string, *pendingWrite] // by name
-	active    []*invalidation                 // open, or ended since the last tick; oldest first
-	activeIDs []uint64                        // theirs, to be searched without a visit to each
-	blocked   int                             // changes that wait for an open invalidation
+	pending   pendingTable
+	active    []*invalidation // open, or ended since the last tick; oldest first
+	activeIDs []uint64        // theirs, to be searched without a visit to each
+	blocked   int             // changes that wait for an open invalidation
 
 	// inheritedRevocations counts the pending writes that are revocations and came from earlier masters (F5).
 	// Any other revocation has that of its list beside it.
 	inheritedRevocations int
 
-	// Readers hold the lock to change anything here. They only park watchers, spend budgets and count their answers.
-	mu      sync.Mutex
-	calming []*pendingWrite
+	// While shards run, the lock guards the roster, and these. Invalidations in the table begin and end only while they are stopped.
+	mu            sync.Mutex
+	absent        absentWatchers
+	wide          *wide.Table
+	listingBudget share.Bucket // see timePerInterest
 
-	reviews []review // in order of time
-	absent  absentWatchers
-
-	wide           *wide.Table
-	alwaysWideFrom int          // see Config
-	listed         int          // cachers, in this turn
-	listingBudget  share.Bucket // see timePerInterest
+	reviews        []review // in order of time
+	alwaysWideFrom int      // see Config
+	listed         int      // cachers, in this turn
 
 	fanouts fanoutQueue
 	budget  fanoutBudget
@@ -112,7 +110,7 @@ func (r *ready) reset() {
 
 func newInvalidator(epoch uint64, st *state.State, sessions *lease.Table, links *link.Table, roster *pb.ProxyRoster, counts *Stats) *invalidator {
 	return &invalidator{
-		epoch: epoch, state: st, sessions: sessions, links: links, stats: counts,
+		epoch: epoch, state: st, sessions: sessions, links: links, stats: counts, stopShards: func() {},
 		absent: absentWatchers{byName: map[string][]shard.Read{}},
 		wide:   wide.New(roster, sessions.InheritedCacheUntil(), sessions.LongestCacheLease),
 		ledger: lease.NewLedger(epoch),
@@ -127,21 +125,20 @@ func (iv *invalidator) begin(now clock.Instant, ch *change, touches []string) (i
 	if had == nil {
 		ch.command.Invalidated = touches[:0] // each is put back in its place
 	}
+	if slices.ContainsFunc(touches, state.IsRevocation) {
+		iv.stopShards()
+	}
+	held := 0 // bytes
 	for _, name := range touches {
 		if _, ok := slices.BinarySearch(had, name); ok {
 			continue
 		}
-		w := iv.pendingWrite(name)
-		if !w.blocksCaching() { // mutant:C9-begin-2
-			w.history.noteChange(iv.budget.overdraft(now) > 0 || iv.churn.merges(&w.history))
-			if w.history.busy {
-				iv.stats.BecameBusy++
-			}
+		w, wasCached := iv.mark(now, name)
+		if wasCached {
 			w.invalidation = iv.start(now, name, clock.Never) // mutant:C9-begin
-			ch.charge.Grow(w.invalidation.size())
+			held += w.invalidation.size()
 		}
-		ch.charge.Grow(len(name) + nameOverhead)
-		w.changes++
+		held += len(name) + nameOverhead
 		if w.invalidation.open() { // mutant:C2-begin
 			w.invalidation.blocked = append(w.invalidation.blocked, ch)
 			ch.blockedBy++
@@ -149,19 +146,40 @@ func (iv *invalidator) begin(now clock.Instant, ch *change, touches []string) (i
 		ch.command.Invalidated = append(ch.command.Invalidated, name)
 	}
 	slices.Sort(ch.command.Invalidated)
+	if held > 0 {
+		ch.charge.Grow(held)
+	}
 	if ch.blockedBy > 0 {
 		iv.blocked++
 	}
 	return ch.blockedBy == 0
 }
 
-// pendingWrite returns that of a name, and makes one if need be.
+// mark counts one more change to a name, which keeps it out of caches. It reports whether leave to cache it was being given until now.
+func (iv *invalidator) mark(now clock.Instant, name string) (w *pendingWrite, wasCached bool) {
+	stripe := iv.pending.stripeOf(name)
+	stripe.Lock()
+	defer stripe.Unlock()
+	w = iv.pendingWrite(name)
+	if !w.blocksCaching() { // mutant:C9-begin-2
+		wasCached = true
+		w.history.noteChange(iv.budget.overdraft(now) > 0 || iv.churn.merges(&w.history))
+		if w.history.busy {
+			iv.stats.BecameBusy++
+		}
+	}
+	w.changes++
+	return w, wasCached
+}
+
+// pendingWrite returns that of a name, and makes one if need be. If shards may be running, the caller has locked its stripe.
 func (iv *invalidator) pendingWrite(name string) *pendingWrite {
-	w := iv.pending.Get(name)
+	stripe := iv.pending.stripeOf(name)
+	w := stripe.Get(name)
 	if w == nil {
 		w = iv.spares.take()
 		w.name = name
-		iv.pending.Set(name, w)
+		stripe.Set(name, w)
 	}
 	return w
 }
@@ -170,9 +188,11 @@ func (iv *invalidator) pendingWrite(name string) *pendingWrite {
 func (iv *invalidator) acknowledged(now clock.Instant, settled []uint64) *ready {
 	iv.ready.reset()
 	found := iv.acknowledging
-	for i, id := range settled {
-		found = append(found, iv.findActive(id))
-		prefetch.Object(found[i])
+	for _, id := range settled {
+		if inv := iv.findActive(id); inv != nil { // it may have ended while this news was on its way
+			found = append(found, inv)
+			prefetch.Object(inv)
+		}
 	}
 	for _, inv := range found {
 		prefetch.Slice(inv.Cachers[max(len(inv.Cachers)-1, 0):])
@@ -186,13 +206,15 @@ func (iv *invalidator) acknowledged(now clock.Instant, settled []uint64) *ready 
 	return &iv.ready
 }
 
-// findActive returns an invalidation that has been open since the last tick.
+// findActive returns an invalidation that has been open since the last tick, or nil.
 func (iv *invalidator) findActive(id uint64) *invalidation {
-	i, _ := slices.BinarySearch(iv.activeIDs, id)
-	return iv.active[i]
+	if i, ok := slices.BinarySearch(iv.activeIDs, id); ok {
+		return iv.active[i]
+	}
+	return nil
 }
 
-// tick stops waiting for the cachers whose leases have lapsed.
+// tick stops waiting for the cachers whose leases have lapsed. The shards must be stopped.
 func (iv *invalidator) tick(now clock.Instant) *ready {
 	iv.ready.reset()
 	iv.wide.Tick(now)
@@ -213,7 +235,8 @@ func (iv *invalidator) tick(now clock.Instant) *ready {
 
 // end notes that a change to a name has been applied. Its watchers are returned by a later endTurn.
 func (iv *invalidator) end(now clock.Instant, name string) {
-	w := iv.pending.Get(name)
+	w, stripe := iv.pending.lock(name)
+	defer stripe.Unlock()
 	w.changes--
 	w.inherited = false
 	// A revocation starts no history, since blocker would not find it once its list had no pending write (A2).
@@ -225,7 +248,7 @@ func (iv *invalidator) end(now clock.Instant, name string) {
 		w.history.changedAt, w.history.cachers, w.history.reads = now, iv.state.Interests.MaxCachers(name), 0
 		iv.churn.noteChange(now, name, &w.history)
 	} else if w.changes == 0 {
-		iv.pending.Delete(name)
+		stripe.Delete(name)
 		defer iv.spares.keep(w)
 	}
 	iv.wake(now, w)
@@ -253,7 +276,7 @@ func (iv *invalidator) review(now clock.Instant) {
 			iv.keepHistory(now, w)
 			continue
 		}
-		iv.pending.Delete(w.name)
+		iv.pending.stripeOf(w.name).Delete(w.name)
 		if state.IsRevocation(w.name) { // only one that was inherited has a history
 			iv.inheritedRevocations--
 		}
@@ -265,33 +288,22 @@ func (iv *invalidator) review(now clock.Instant) {
 	}
 }
 
-// noteAnswer takes the answer to a read that asked for leave to cache, on behalf of so many sessions.
-func (iv *invalidator) noteAnswer(now clock.Instant, name string, cacheable bool, readers int) {
-	w := iv.pending.Get(name)
-	iv.mu.Lock()
-	defer iv.mu.Unlock()
-	if cacheable && readers > 1 { // they waited at their proxy, so wake did not count them
-		iv.budget.spend(now, readers, iv.proxies())
+// calm lets a busy name that has been read enough into caches again, unless it has been forgotten since.
+func (iv *invalidator) calm(now clock.Instant, name string) {
+	w, stripe := iv.pending.lock(name)
+	defer stripe.Unlock()
+	if w == nil || !w.history.calming {
+		return
 	}
-	if w != nil && w.changes == 0 && w.history.noteAnswer(cacheable, readers) {
-		iv.calming = append(iv.calming, w)
-	}
-}
-
-// calm lets the busy names that have been read enough into caches again.
-func (iv *invalidator) calm(now clock.Instant) {
-	calming := iv.calming
-	iv.calming = nil
-	for _, w := range calming {
-		w.history.busy = false
-		w.history.calming = false
-		w.history.reads = 0
-		iv.stats.CalmedByReads++ // mutant:C9-noteAnswer
-		iv.wake(now, w)
-	}
+	w.history.busy = false
+	w.history.calming = false
+	w.history.reads = 0
+	iv.stats.CalmedByReads++ // mutant:C9-noteAnswer
+	iv.wake(now, w)
 }
 
 // wake has a name's watchers looked at again: at once, unless it is still out of caches and fan-outs are over their budget.
+// If shards may be running, the caller has locked its stripe.
 func (iv *invalidator) wake(now clock.Instant, w *pendingWrite) {
 	if len(w.watchers) == 0 { // mutant:C9-wake
 		return
@@ -352,38 +364,5 @@ func (iv *invalidator) resend(begunBy clock.Instant) {
 	}
 }
 
-// blocker returns the pending write, if any, that keeps a name out of a session's cache: one
-// to the name, or to the session's right to it, which it has by the given list, if any (C3, A2).
-func (iv *invalidator) blocker(sess *state.Session, name, list string) *pendingWrite {
-	if w := iv.pending.Get(name); w.blocksCaching() { // mutant:C9-blocker
-		return w
-	}
-	if list == "" || iv.pending.Get(list) == nil && iv.inheritedRevocations == 0 { // mutant:F5-blocker
-		return nil
-	}
-	return cmp.Or(iv.pending.Get(state.Revocation(list, sess.Principal())), iv.pending.Get(state.Revocation(list, pb.Everyone))) // mutant:A2-blocker
-}
-
-// Blocks implements shard.PendingNames.
-func (iv *invalidator) Blocks(sess *state.Session, name, list string) bool {
-	return iv.blocker(sess, name, list) != nil
-}
-
-// IsPending implements shard.PendingNames.
-func (iv *invalidator) IsPending(name string) bool { return iv.pending.Get(name) != nil }
-
 // addWatcher keeps a watcher until the next of the changes is applied.
 func (w *pendingWrite) addWatcher(r shard.Read) { w.watchers = append(w.watchers, r) }
-
-// deletesPendingName reports whether a change deletes a name to which another is already on its way.
-func (iv *invalidator) deletesPendingName(c *pb.Change) bool {
-	for _, op := range c.GetTxn().GetOps() {
-		if op.Kind != pb.Op_DELETE {
-			continue
-		}
-		if w := iv.pending.Get(op.Path); w != nil && w.changes > 0 {
-			return true
-		}
-	}
-	return false
-}

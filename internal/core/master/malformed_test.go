@@ -64,14 +64,13 @@ func TestEveryMalformedRequestIsRefused(t *testing.T) {
 				up.Calls = append(up.Calls, &pb.Call{Client: 1, Session: session, Request: request})
 			}
 		}
-		screened := master.Screen(up)
-		r.master.Prefetch([]master.Screened{screened})
-		r.master.ReceiveScreened(r.now, link, screened)
+		r.master.Receive(r.now, link, up)
 		r.master.Tick(r.now)
 		r.master.StartShards()
 		r.master.StopShards()
 		refused, credit := 0, uint32(0)
-		r.master.Flush(func(_ master.LinkID, d *pb.Downlink) {
+		r.master.Collect(r.now)
+		r.flush(func(_ master.LinkID, d *pb.Downlink) {
 			credit += d.Taken
 			for _, replies := range d.Replies {
 				if replies.Reply.Error != nil {

@@ -120,13 +120,13 @@ func (p *sessionMemory) refuse(principal string, used state.Memory, n need) *pb.
 
 // refuseSession returns why a principal may not open a session, or nil. Such a refusal
 // need not be logged: were a copy of the request to succeed, its session would only expire.
-func (p *sessionMemory) refuseSession(st *state.State, who *pb.Principal) *pb.Error {
+func (p *sessionMemory) refuseSession(st *state.View, who *pb.Principal) *pb.Error {
 	return cmp.Or(p.refuse(who.Name, st.Memory(who.Name), toGrow), st.Accounts.AdmitSession(who))
 }
 
 // refuseChange returns a refusal to log in a change's place (Q2), or why it must be sent again. Writes in the lanes that
 // a session has go on, and so do releases. It sets the command's NoNewLane and BriefError, so that those add nothing.
-func (p *sessionMemory) refuseChange(st *state.State, sess *state.Session, command *pb.Command, expected preview) (refusal, retry *pb.Error) {
+func (p *sessionMemory) refuseChange(st *state.View, sess *state.Session, command *pb.Command, expected preview) (refusal, retry *pb.Error) {
 	c := command.Change
 	used := st.MemoryOf(sess).WithLanes(sess, int(c.Lane)+1)
 	short, passing := p.shortage(sess.Principal(), used, toGrow)

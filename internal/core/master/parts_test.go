@@ -80,11 +80,11 @@ func TestInvalidatorReturnsChangesAtTheLastAcknowledgement(t *testing.T) {
 	expectChanges(t, "after a repeat", iv.acknowledged(start, f.ack(f.opened[1])).changes)
 
 	iv.end(start, "/f")
-	if iv.blocker(f.opened[0], "/f", "") == nil {
+	if !iv.Blocks(f.opened[0], "/f", "") {
 		t.Error("the name may be cached while the second change is on its way")
 	}
 	iv.end(start, "/f")
-	if iv.blocker(f.opened[0], "/f", "") != nil {
+	if iv.Blocks(f.opened[0], "/f", "") {
 		t.Error("the name may not be cached, though both changes are applied")
 	}
 }
@@ -142,16 +142,17 @@ func TestBatcherGrowsTheNextEntryWhileOthersAreInFlight(t *testing.T) {
 
 func TestAdmissionChargesOnlyForWhatItAdmits(t *testing.T) {
 	f := newFixture(1)
-	a, sess := newAdmission(f.state, budget.Server{}, defaultSessionMemory), f.opened[0]
+	a, sess := newAdmission(&f.state.View, budget.Server{}, defaultSessionMemory), f.opened[0]
 	write := &pb.Change{Txn: &pb.Txn{Ops: []*pb.Op{{Kind: pb.Op_WRITE, Path: "/f", Contents: make([]byte, 64<<10)}}}}
 	ch := &screenChange(&pb.Call{Session: sess.Token, Request: &pb.Request{Id: 1, Change: write}}).change
+	in := &intake{drafter: f.state.NewDrafter(), sessions: f.sessions, invalidator: f.invalidator(), admission: a, restore: &restoreWait{}}
 
 	a.setSpace(Space{Limited: true})
-	if _, retry := a.admit(start, sess, ch, false); retry != errDisksBehind || a.pools.changes.Used() != 0 {
+	if _, retry := in.admit(start, sess, ch); retry != errDisksBehind || a.pools.changes.Used() != 0 {
 		t.Errorf("with no room on the disks: %v, and %d bytes charged", retry, a.pools.changes.Used())
 	}
 	a.setSpace(Space{})
-	touches, retry := a.admit(start, sess, ch, false)
+	touches, retry := in.admit(start, sess, ch)
 	if retry != nil || !slices.Contains(touches, "/f") || a.pools.changes.Used() != commandWeight(ch.command) {
 		t.Errorf("with room: %v, %q, and %d bytes charged", retry, touches, a.pools.changes.Used())
 	}

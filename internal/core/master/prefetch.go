@@ -1,113 +1,50 @@
 package master
 
+// These ask for what a few changes are about to need, so that their cache misses overlap: see package prefetch. They change nothing.
+
 import (
 	"github.com/tallowmere/bastion/internal/core/state"
-	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/prefetch"
 )
 
-// A prefetcher has the buffers of Prefetch.
-type prefetcher struct {
-	writes state.WritePrefetcher
-	calls  []*pb.Call
-
-	batches []Screened // of the last Prefetch; zero once they have been received
-	next    int        // the first that has not
-}
-
-// Prefetch brings into the processor's caches what some batches will need, but for what is left to the shards. It changes nothing.
-// Each proxy's batch may have only a change or two, and misses overlap only within one call. So pass all that are waiting, in order.
-func (m *Master) Prefetch(batches []Screened) {
-	p := &m.prefetch
-	clear(p.batches)
-	p.batches = append(p.batches[:0], batches...)
-	p.next = 0
-	m.prefetchBatches(batches)
-}
-
-// Prefetch implements shard.Reader.
-func (rd *reader) Prefetch(name string) { rd.invalidator.pending.Prefetch(name) }
-
-// prefetchUnlessDone takes a batch as it is received.
-func (m *Master) prefetchUnlessDone(up Screened) {
-	if p := &m.prefetch; p.next < len(p.batches) && p.batches[p.next].Uplink == up.Uplink {
-		p.batches[p.next] = Screened{}
-		p.next++
-	} else if !up.Reads && len(up.Calls)+len(up.Locations) > 0 {
-		m.prefetchBatches([]Screened{up})
+// prefetch takes calls that another core has decoded, so it takes a pass for each level.
+func (in *intake) prefetch(calls []linkCall) {
+	for _, c := range calls {
+		prefetch.Object(c.Call)
+		prefetch.Object(c.change)
 	}
-}
-
-func (m *Master) prefetchBatches(batches []Screened) {
-	p := &m.prefetch
-	for _, up := range batches {
-		prefetch.Object(up.Uplink)
-		prefetch.Slice(up.changes)
+	for _, c := range calls {
+		prefetch.Object(c.GetRequest())
 	}
-	for _, up := range batches {
-		prefetch.Slice(up.Calls)
-		for _, a := range up.Locations {
-			p.writes.Add(a.Session, nil)
+	for _, c := range calls {
+		if c.Call != nil {
+			in.prefetcher.Add(c.Session, c.Request.GetChange())
 		}
 	}
-	for _, up := range batches {
-		p.calls = append(p.calls, prefetch.FirstPart(up.Calls, state.PrefetchChanges)...)
-		prefetchScreened(prefetch.FirstPart(up.changes, state.PrefetchChanges))
-	}
-	m.prefetchCalls(p.calls)
-	p.calls = emptied(p.calls)
+	in.prefetcher.Paths()
+	in.sessions.Prefetch(in.prefetcher.ForAdmission(in.state))
 }
 
-// prefetchLaterCalls takes each index of a batch's calls in turn.
-func (m *Master) prefetchLaterCalls(up Screened, i int) {
-	if part := prefetch.NextPart(up.Calls, i, state.PrefetchChanges); part != nil {
-		prefetchScreened(up.changes[i:][:len(part)])
-		m.prefetchCalls(part)
-	}
-}
-
-func prefetchScreened(changes []*clientChange) {
-	for _, ch := range changes {
-		prefetch.Object(ch)
-	}
-}
-
-func (m *Master) prefetchCalls(calls []*pb.Call) {
-	p := &m.prefetch
-	for _, call := range calls {
-		prefetch.Object(call)
-	}
-	for _, call := range calls {
-		prefetch.Object(call.Request)
-	}
-	for _, call := range calls {
-		if !isQuery(call.Request) {
-			m.changes.Prefetch(requestID{call.Session, call.Request.GetId()})
-			m.admission.admitted.Prefetch(call.Session)
-			p.writes.Add(call.Session, call.Request.GetChange())
-		}
-	}
-	m.prefetchNoted()
-}
-
-// prefetchUnbegun takes each index of a meeting's changes in turn. A few are still at hand from their admission.
-func (m *Master) prefetchUnbegun(all []unbegunChange, i int) {
-	if len(all) <= state.PrefetchChanges || i%state.PrefetchChanges != 0 {
+// prefetchAdmitted takes each index of the calls that the shards have passed on in turn.
+func (m *Master) prefetchAdmitted(calls []passedCall, i int) {
+	if len(calls) <= 2 || i%state.PrefetchChanges != 0 { // a few are still at hand from their admission
 		return
 	}
-	p := &m.prefetch
-	for _, u := range prefetch.FirstPart(all[i:], state.PrefetchChanges) {
-		p.writes.AddTouched(u.touches)
-		m.scheduler.sessions.writers.Prefetch(u.change.command.Session)
+	part := prefetch.FirstPart(calls[i:], state.PrefetchChanges)
+	for _, c := range part {
+		prefetch.Object(c.change)
 	}
-	m.prefetchNoted()
-}
-
-func (m *Master) prefetchNoted() {
-	for _, path := range m.prefetch.writes.Paths() {
-		m.invalidator.pending.Prefetch(path)
+	for _, c := range part {
+		if c.isAdmitted {
+			m.prefetcher.AddTouched(c.touches)
+			m.scheduler.sessions.writers.Prefetch(c.change.own.Session)
+			prefetch.Object(c.change.own.Change)
+		}
 	}
-	m.sessions.Prefetch(m.prefetch.writes.ForAdmission(&m.state.View))
+	for _, path := range m.prefetcher.Paths() {
+		m.invalidator.pending.stripeOf(path).Prefetch(path)
+	}
+	m.sessions.Prefetch(m.prefetcher.ForAdmission(&m.state.View))
 }
 
 // prefetchChanges asks for changes that have been waiting, as far as their commands.
@@ -121,23 +58,18 @@ func prefetchChanges(changes []*change) {
 	}
 }
 
-// PrepareToFinish is state.State.Prepare for the next call of Applied, and likewise may run beside the shards.
-func (m *Master) PrepareToFinish() {
-	m.prefetchToFinish(prefetch.FirstPart(m.batcher.proposed[0].changes, state.PrefetchChanges))
-}
-
 func (m *Master) prefetchToFinish(changes []*change) {
+	if len(changes) == 1 {
+		return
+	}
 	prefetchChanges(changes)
 	for _, ch := range changes {
-		c := ch.command
-		prefetch.Slice(c.Invalidated)
-		m.changes.Prefetch(requestID{c.Session, c.Request})
-		m.admission.admitted.Prefetch(c.Session)
-		m.scheduler.sessions.writers.Prefetch(c.Session)
+		prefetch.Slice(ch.command.Invalidated)
+		m.scheduler.sessions.writers.Prefetch(ch.command.Session)
 	}
 	for _, ch := range changes {
 		for _, name := range ch.command.Invalidated {
-			m.invalidator.pending.Prefetch(name)
+			m.invalidator.pending.stripeOf(name).Prefetch(name)
 		}
 	}
 	for _, ch := range changes {

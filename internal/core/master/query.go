@@ -15,12 +15,6 @@ const (
 	absenceCost = 16
 )
 
-// A linkCall is a call, and the link by which it came.
-type linkCall struct {
-	from *link.Link
-	call *pb.Call
-}
-
 // isQuery reports whether a request, which may be nil, only reads the state, and so is for a reader to answer.
 func isQuery(r *pb.Request) bool {
 	switch {
@@ -55,7 +49,7 @@ func (rd *reader) Answer(now clock.Instant, q *shard.Query) {
 	case q.Call == nil:
 		rd.unpark(&q.Read)
 	case !isQuery(q.Call.Request):
-		rd.passedOn = append(rd.passedOn, linkCall{from.Link, q.Call})
+		rd.intake.take(now, linkCall{from.Link, screenedCall{q.Call, screenChange(q.Call)}})
 		return
 	default:
 		err = refuseCall(q.Call) // mutant:S4-lookUp
@@ -98,19 +92,15 @@ func (rd *reader) query(now clock.Instant, from link.Caller, sess *state.Session
 
 // noteCall counts a valid query. Its session is nil if it has ended.
 func (rd *reader) noteCall(now clock.Instant, sess *state.Session, r *pb.Request) {
-	rd.reads += uint64(len(r.ZkRead.GetOps()))
+	rd.results.reads += uint64(len(r.ZkRead.GetOps()))
 	if r.Read != nil {
-		rd.reads++
+		rd.results.reads++
 		if !rd.sampler.Skip() {
 			rd.diag.busiest.reads.add(sess, r, rd.sampler.Take())
 		}
 	}
-	if sess == nil {
-		return
-	}
-	if caller := (notedCaller{sess.Principal(), now}); caller != rd.lastCaller {
-		rd.lastCaller = caller
-		rd.admission.cpu.noteCall(now, caller.principal)
+	if sess != nil {
+		rd.lastCaller.note(now, sess, &rd.admission.cpu)
 	}
 }
 
@@ -118,6 +108,14 @@ func (rd *reader) noteCall(now clock.Instant, sess *state.Session, r *pb.Request
 type notedCaller struct {
 	principal string
 	at        clock.Instant
+}
+
+// note counts a session's principal as calling.
+func (last *notedCaller) note(now clock.Instant, sess *state.Session, cpu *cpuBudget) {
+	if caller := (notedCaller{sess.Principal(), now}); caller != *last {
+		*last = caller
+		cpu.noteCall(now, caller.principal)
+	}
 }
 
 // revalidate answers a revalidation, once its principal has the time.

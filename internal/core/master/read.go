@@ -21,13 +21,15 @@ const sharedContents = 1 << 10
 // the invalidator until a pending write is applied, or until its contents are fetched
 // (fetch.go). Whoever gets it back gives it to its shard, and it is decided afresh.
 type reader struct {
-	state       *state.State
+	state       *state.View
 	sessions    *lease.Table
 	invalidator *invalidator
 	admission   *admission
 	fetches     *fetchQueue
 	diag        *diagnostics
 	finder      shard.Finder
+	intake      *intake // takes the calls that are not queries
+	results     *results
 
 	parked      int                         // reads, wherever they are
 	answers     link.AnswerTable[*pb.Reply] // of this turn, that were expensive to make
@@ -38,20 +40,14 @@ type reader struct {
 	unsent      feed.Unsent
 	sampler     stats.Sampler
 	lastCaller  notedCaller
-
-	// The coordinator takes these at each meeting.
-	reads     uint64
-	interests []*interestGroup
-	passedOn  []linkCall // the calls that are not queries
 }
 
-func newReader(st *state.State, sessions *lease.Table, iv *invalidator, a *admission, fetches *fetchQueue, diag *diagnostics) *reader {
-	rd := &reader{
-		state: st, sessions: sessions, invalidator: iv, admission: a, fetches: fetches, diag: diag,
-		finder: shard.NewFinder(st, iv), answers: link.AnswerTable[*pb.Reply]{}, unsent: feed.NewUnsent(a.pools.pages),
+func newReader(in *intake, fetches *fetchQueue, diag *diagnostics) *reader {
+	return &reader{
+		state: in.state, sessions: in.sessions, invalidator: in.invalidator, admission: in.admission, fetches: fetches, diag: diag,
+		finder: shard.NewFinder(in.state, in.invalidator), intake: in, results: in.results,
+		answers: link.AnswerTable[*pb.Reply]{}, unsent: feed.NewUnsent(in.admission.pools.pages),
 	}
-	diag.busiest.readSamplers = append(diag.busiest.readSamplers, &rd.sampler)
-	return rd
 }
 
 // park charges for a read that is to wait until it is resumed, and reports whether there was room.
@@ -105,7 +101,7 @@ func (rd *reader) decide(now clock.Instant, sess *state.Session, r shard.Read) {
 	noRoom := rd.admission.pools.errReadsFull
 	switch {
 	case f.Blocked:
-		if r.Wait && rd.holdWatcher(now, sess, r, rd.invalidator.blocker(sess, r.Name, f.List), noNews) {
+		if r.Wait && rd.holdWatcher(now, sess, r, f.List, noNews) {
 			return
 		}
 	case !rd.state.Access.MayReadNear(sess, r.Name): // mutant:A1-read
@@ -127,9 +123,13 @@ func (rd *reader) decide(now clock.Instant, sess *state.Session, r shard.Read) {
 
 // holdWatcher parks the read of a watcher whose name cannot be cached, and reports whether it did.
 // With no news it waits for the next change. With news it waits only if fan-outs are over their budget, and only once.
-func (rd *reader) holdWatcher(now clock.Instant, sess *state.Session, r shard.Read, pending *pendingWrite, noNews bool) bool {
-	rd.invalidator.mu.Lock()
-	defer rd.invalidator.mu.Unlock()
+func (rd *reader) holdWatcher(now clock.Instant, sess *state.Session, r shard.Read, list string, noNews bool) bool {
+	pending, stripe := rd.invalidator.lockBlocker(sess, r.Name, list)
+	if pending == nil { // the coordinator has just ended it
+		rd.decide(now, sess, r)
+		return true
+	}
+	defer stripe.Unlock()
 	until := now
 	if !noNews && !r.Held { // mutant:C9-holdWatcher
 		until = rd.invalidator.chargeLateWatcher(now, pending, r.Readers()).Add(-r.Waited)
@@ -141,7 +141,7 @@ func (rd *reader) holdWatcher(now clock.Instant, sess *state.Session, r shard.Re
 	if noNews {
 		pending.addWatcher(r)
 	} else {
-		rd.invalidator.putOff(now, until, r)
+		rd.results.putOff = append(rd.results.putOff, putOffWatcher{r, until})
 	}
 	return true
 }
@@ -154,7 +154,9 @@ func (rd *reader) answer(now clock.Instant, sess *state.Session, r shard.Read, f
 	}
 	found := &f.Found
 	if r.Interest != 0 && f.IsPending {
-		rd.invalidator.noteAnswer(now, r.Name, f.Cacheable, r.Readers())
+		if calms := rd.invalidator.noteAnswer(now, r.Name, f.Cacheable, r.Readers()); calms {
+			rd.results.calming = append(rd.results.calming, r.Name)
+		}
 	}
 	if version := found.Version(); !r.NeedsBytes(version) {
 		r.Caller.ReplyVersion(version, f.Cacheable)

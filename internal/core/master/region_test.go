@@ -124,6 +124,8 @@ func (r *region) millisecond(mix regionMix) {
 }
 
 func (r *region) process() {
+	r.master.Collect(r.now)
+	r.master.Answers().Take(nil)
 	for _, entry := range r.log {
 		r.master.StopShards()
 		r.master.Applied(r.now, r.state.Apply(r.term, r.master.Committed(entry)))
@@ -149,7 +151,7 @@ func (r *region) process() {
 // BenchmarkRegion is for how long a millisecond of the region workload at full size keeps the coordinator,
 // with its shards but without consensus, saves or sockets. Run it with -benchtime 3000x.
 func BenchmarkRegion(b *testing.B) {
-	r, pool := newRegion(b), workers.New()
+	r, pool := newRegion(b), workers.New(func(bool, bool) {})
 	mixes := []regionMix{{"keepalives", 500, 0, 0}, {"steady", 500, 50, 22}, {"burst", 500, 50, 52}, {"cold", 500, 200, 0}}
 	for _, mix := range mixes {
 		for _, count := range []int{1, pool.Shards()} {

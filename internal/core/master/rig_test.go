@@ -15,14 +15,15 @@ import (
 // A rig is a master and its state, with bare calls in place of clients, so that it can
 // have 100,000 sessions. It notes the largest of everything that the master's loop does.
 type rig struct {
-	t      testing.TB
-	now    clock.Instant
-	term   uint64
-	state  *state.State
-	master *master.Master
-	shards master.Shards // of the next master
-	runner lazyRunner
-	disk   map[string][]byte
+	t        testing.TB
+	now      clock.Instant
+	term     uint64
+	state    *state.State
+	master   *master.Master
+	shards   master.Shards // of the next master
+	wideFrom int           // likewise
+	runner   lazyRunner
+	disk     map[string][]byte
 
 	unsent  []*pb.Call
 	calls   []*pb.Call        // by ID
@@ -95,7 +96,7 @@ func (r *rig) failover() {
 func (r *rig) takeOver() {
 	r.term++
 	cfg := master.Config{Leases: &pb.Leases{Session: int64(pb.DefaultSessionLease), Cache: int64(pb.DefaultCacheLease), Grace: int64(pb.DefaultGrace)}}
-	cfg.Shards = r.shards
+	cfg.Shards, cfg.AlwaysWideFrom = r.shards, r.wideFrom
 	r.timed("takeover", func() { r.master = master.New(r.now, r.state.Epoch(r.term), r.state, cfg, nil, &master.WaitHistory{}) })
 	r.master.LinkUp(r.now, link)
 	r.turn()
@@ -124,6 +125,8 @@ func (r *rig) turn() {
 		var log [][]byte
 		r.now = r.now.Add(10 * time.Microsecond)
 		r.timed("propose", func() {
+			r.master.StopShards() // which is when a lazyRunner works
+			r.master.Collect(r.now)
 			r.master.Propose(r.now, func(data []byte) bool {
 				log = append(log, slices.Clone(data))
 				return true
@@ -133,7 +136,7 @@ func (r *rig) turn() {
 			r.apply(data)
 		}
 		var sent []*pb.Downlink
-		r.timed("flush", func() { r.master.Flush(func(_ master.LinkID, d *pb.Downlink) { sent = append(sent, d) }) })
+		r.timed("flush", func() { r.flush(func(_ master.LinkID, d *pb.Downlink) { sent = append(sent, d) }) })
 		r.master.StartShards()
 		open := r.open
 		for _, d := range sent {
@@ -142,6 +145,14 @@ func (r *rig) turn() {
 		r.most.replies = max(r.most.replies, open-r.open)
 		busy = len(log) > 0
 	}
+}
+
+// flush takes all that the master has to say, whichever thread has made it.
+func (r *rig) flush(send func(master.LinkID, *pb.Downlink)) {
+	for _, a := range r.master.Answers().Take(nil) {
+		send(a.To, a.Batch)
+	}
+	r.master.Flush(send)
 }
 
 func (r *rig) apply(data []byte) {

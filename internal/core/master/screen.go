@@ -1,14 +1,25 @@
 package master
 
-// The coordinator limits how many changes a cell can make. So the part of taking one in that
-// needs no state is done beforehand, by whichever goroutine has just decoded it.
+// The part of taking in a batch that needs no state is done beforehand, by whichever goroutine has just decoded it.
 
-import "github.com/tallowmere/bastion/internal/pb"
+import (
+	"github.com/tallowmere/bastion/internal/core/master/wide"
+	"github.com/tallowmere/bastion/internal/pb"
+)
 
 // Screened is a batch from a proxy, whose changes have been checked and weighed. It may be received only once.
 type Screened struct {
 	*pb.Uplink
-	changes []*clientChange // for each call, from screenChange; none in a batch of reads
+	queries    []*pb.Call     // and removals, which go the same way so as not to overtake the reads that bring their interests
+	others     []screenedCall // none in a batch of reads
+	usesCaches bool           // see wide.UsesCaches
+	leasesOnly bool           // its calls are not to be served, and earn no credit
+}
+
+// A screenedCall is a call, and what screenChange made of it.
+type screenedCall struct {
+	*pb.Call
+	change *clientChange
 }
 
 // A clientChange is a change beside its command, so that both take one visit to memory.
@@ -19,14 +30,21 @@ type clientChange struct {
 
 // Screen uses nothing but the batch, and so may run beside any Master.
 func Screen(up *pb.Uplink) Screened {
+	s := Screened{Uplink: up, usesCaches: wide.UsesCaches(up)}
 	if up.Reads {
-		return Screened{Uplink: up}
+		s.queries = up.Calls
+		return s
 	}
-	changes := make([]*clientChange, len(up.Calls))
-	for i, call := range up.Calls {
-		changes[i] = screenChange(call)
+	s.others = make([]screenedCall, 0, len(up.Calls))
+	for _, call := range up.Calls {
+		isRemoval := len(call.Request.GetForgets()) > 0 // mutant:C1-takeCalls
+		if isRemoval || isQuery(call.Request) {
+			s.queries = append(s.queries, call)
+		} else {
+			s.others = append(s.others, screenedCall{call, screenChange(call)})
+		}
 	}
-	return Screened{up, changes}
+	return s
 }
 
 // screenChange returns nil unless the call is a change that refuseCall lets pass. Other calls are not

@@ -74,13 +74,14 @@ func (d *diagnostics) slowWrite(now clock.Instant, inv *invalidation) *pb.SlowWr
 	h.Proxies = d.addrsOf(inv.wide.Awaited())
 	h.MoreSilent = len(inv.Cachers) > maxCounted
 	// From the end, where there is always one that has not answered.
-	for _, c := range slices.Backward(inv.Cachers[max(len(inv.Cachers)-maxCounted, 0):]) {
-		if now >= c.Until {
+	for i := len(inv.Cachers) - 1; i >= max(len(inv.Cachers)-maxCounted, 0); i-- {
+		c := &inv.Cachers[i]
+		if now >= c.Until() {
 			continue
 		}
 		h.Silent++
 		if h.Silent <= maxNamed {
-			h.Cachers = append(h.Cachers, &pb.SlowWrite_Cacher{Session: d.summary(now, c.Session), LapsesInSeconds: seconds(c.Until.Sub(now))})
+			h.Cachers = append(h.Cachers, &pb.SlowWrite_Cacher{Session: d.summary(now, c.Session), LapsesInSeconds: seconds(c.Until().Sub(now))})
 		}
 	}
 	return h

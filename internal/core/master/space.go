@@ -60,6 +60,8 @@ func (m *Master) SetSpace(s Space) {
 func (m *Master) SetMemberCaps(caps state.MemberCaps) { m.batcher.memberCaps = caps }
 
 func (a *admission) setSpace(s Space) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
 	// The followers' figures are one audit old, so the last allowance may have been spent since.
 	a.space.Space, a.space.allowance, a.space.spent = s, s.Writable/2, a.pools.changes.Used()
 	a.memory.fit(s.Cap) // mutant:B1-setSpace
@@ -67,7 +69,7 @@ func (a *admission) setSpace(s Space) {
 
 // mayMisjudge reports whether a provisional cap is so near that it might refuse a change for which the
 // cell has room. The margin of half the cap is for the changes that are already on their way.
-func (s *diskSpace) mayMisjudge(st *state.State, c *pb.Change) bool {
+func (s *diskSpace) mayMisjudge(st *state.View, c *pb.Change) bool {
 	if !s.Provisional || c.Frees() {
 		return false
 	}

@@ -52,24 +52,17 @@ func (m *Master) RecordStatsIn(s *Stats) {
 
 // Backlog takes constant time. It stops the shards, which also brings the Stats up to date.
 func (m *Master) Backlog() Backlog {
-	m.StopShards()
+	m.gather()
 	p, parked := m.admission.pools, 0
-	for _, rd := range m.readers {
-		parked += rd.parked
+	for _, w := range m.workers.all {
+		parked += w.reader.parked
 	}
-	return Backlog{len(m.invalidator.active), m.changes.Len(), parked, p.changes.Used(), p.reserve.Used(), p.reads.Used(), p.fetches.Used()}
+	return Backlog{len(m.invalidator.active), m.admission.changes.Len(), parked, p.changes.Used(), p.reserve.Used(), p.reads.Used(), p.fetches.Used()}
 }
 
 // SessionPools returns the most that all sessions may take: see memory.go.
 func (m *Master) SessionPools() (memory, disk int) {
 	return m.admission.memory.memory.size, m.admission.memory.disk.size
-}
-
-// countRetry takes the reason for which a change must be sent again.
-func (r *statsRecorder) countRetry(why *pb.Error) {
-	if why == errDisksBehind {
-		r.HeldWrites++
-	}
 }
 
 // countChange takes a change that has been applied.

@@ -4,8 +4,6 @@ package master
 // leaves that to the proxies (package wide). Either is always safe. This file chooses, and joins that package to the rest.
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -31,11 +29,6 @@ const (
 	// A list of more than shard.FreeListedInterests may take a tenth of the master's time, and put it so far into debt.
 	timePerInterest = 4 * time.Microsecond
 	maxListingDebt  = 50 * time.Millisecond
-
-	// Past maxHeldUplinks KeepAlives that wait for a roster are dropped. The proxies' windows bound the rest.
-	maxHeldUplinks = 4096
-	// After maxRosterWait they are answered without it, at the cost of their sessions' caches.
-	maxRosterWait = 250 * time.Millisecond
 )
 
 // shouldList reports whether an invalidation of up to so many cachers should list them, and if so counts them against the turn.
@@ -51,15 +44,29 @@ func (iv *invalidator) shouldList(now clock.Instant, cachers int) bool {
 		room += maxTurnCachers
 	}
 	isOverBudget := cachers > alwaysListed && iv.listed+cachers > room
-	if isOverBudget || cachers >= from && iv.wide.IsPrompt(now) {
+	if isOverBudget || cachers >= from && iv.isWidePrompt(now) {
 		return false
 	}
 	iv.listed += cachers
 	return true
 }
 
+func (iv *invalidator) isWidePrompt(now clock.Instant) bool {
+	iv.mu.Lock()
+	defer iv.mu.Unlock()
+	return iv.wide.IsPrompt(now)
+}
+
+// allows is wide.Table.Allows for a shard.
+func (iv *invalidator) allows(now clock.Instant, proxy uint64) bool {
+	iv.mu.Lock()
+	defer iv.mu.Unlock()
+	return iv.wide.Allows(now, proxy)
+}
+
 // startWide is start for up to so many cachers, who are left to the proxies.
 func (iv *invalidator) startWide(now clock.Instant, name string, expiredBy clock.Instant, cachers int) *invalidation {
+	iv.stopShards() // mutant:C10-stopShards
 	started := iv.wide.Start(now, iv.ledger.NewMessage(name), iv.state.Interests.WideScope(name), expiredBy)
 	if !started.IsOpen() {
 		return nil
@@ -157,99 +164,4 @@ func (iv *invalidator) noteMoved(now clock.Instant) {
 	iv.mu.Lock()
 	defer iv.mu.Unlock()
 	iv.wide.NoteMoved(now)
-}
-
-// A heldUplink waits for the log to have a roster that allows its proxy (F6).
-type heldUplink struct {
-	from  LinkID
-	batch *pb.Uplink
-	since clock.Instant
-}
-
-// admitOrHold reports whether a batch may be served now. If not, it is received again later.
-func (m *Master) admitOrHold(from LinkID, up *pb.Uplink) bool {
-	admitted, roster := m.invalidator.wide.Admit(m.now, up)
-	m.batcher.addRoster(roster)
-	if !admitted && up.IsBulk() {
-		m.dropHeldCallsOfClosedLinks()
-	}
-	if !admitted && (up.IsBulk() || len(m.held) < maxHeldUplinks) {
-		m.held = append(m.held, heldUplink{from, up, m.now})
-	}
-	return admitted
-}
-
-// dropHeldCallsOfClosedLinks frees batches that would never be served, and that no proxy's window counts any more (P11).
-// It keeps the oldest batch of calls, which dates the wait (L5).
-func (m *Master) dropHeldCallsOfClosedLinks() {
-	after := 1 + slices.IndexFunc(m.held, func(h heldUplink) bool { return h.batch.IsBulk() })
-	later := slices.DeleteFunc(m.held[after:], func(h heldUplink) bool { return h.batch.IsBulk() && m.links.Find(h.from) == nil })
-	m.held = m.held[:after+len(later)]
-}
-
-// hearHeldKeepAlives takes those that wait for a roster on a link that is about to close. No renewal
-// will leave by it, so the roster does not matter. But their sessions are now behind a proxy that is out of reach (P6).
-func (m *Master) hearHeldKeepAlives(closing LinkID) {
-	l := m.links.Find(closing)
-	for _, h := range m.held {
-		if l != nil && h.from == closing {
-			m.arrive(arrival{h.batch, leaseBatch(m.now, l, h.batch)})
-		}
-	}
-}
-
-// noteHeldContacts comes before a handover, whose note must know of the proxies whose KeepAlives wait for a roster (P6).
-func (m *Master) noteHeldContacts() {
-	for _, h := range m.held {
-		l := m.links.Find(h.from)
-		if l == nil {
-			continue
-		}
-		for _, token := range h.batch.KeepAlives.GetSessions() {
-			if sess := m.state.Session(token); sess != nil && (!l.Standalone || !sess.Admin()) {
-				m.sessions.Hear(m.now, sess, l)
-			}
-		}
-	}
-}
-
-// keepRoster declares the roster when that is due, in a cell that is large enough to gain by one.
-func (m *Master) keepRoster() {
-	if len(m.held) > 0 {
-		m.Lagged(m.now, m.now.Sub(m.held[0].since))
-		m.renewWithoutRoster()
-	}
-	isLarge := m.state.Sessions.Len() >= cmp.Or(m.invalidator.alwaysWideFrom, wideFromAfterFailover)
-	if isLarge {
-		m.batcher.addRoster(m.invalidator.wide.DueRoster(m.now))
-	}
-}
-
-// renewWithoutRoster answers the KeepAlives that have waited too long, as when the log is stalled. Each
-// renewal voids its session's cache, and the proxy's reads still wait. So no cache is in use through it (F6).
-func (m *Master) renewWithoutRoster() {
-	m.held = slices.DeleteFunc(m.held, func(h heldUplink) bool {
-		if h.batch.IsBulk() || m.now.Sub(h.since) < maxRosterWait {
-			return false
-		}
-		if l := m.links.Find(h.from); l != nil {
-			batch := leaseBatch(m.now, l, h.batch)
-			batch.VoidsCaches = true // mutant:F6-voidsCaches
-			m.arrive(arrival{h.batch, batch})
-		}
-		return true
-	})
-}
-
-// rosterCommitted takes that of an entry which has been applied, or nil.
-func (m *Master) rosterCommitted(roster *pb.ProxyRoster) {
-	if roster == nil {
-		return
-	}
-	m.invalidator.wide.Committed(roster)
-	held := m.held
-	m.held = nil
-	for _, h := range held {
-		m.Receive(m.now, h.from, h.batch)
-	}
 }

@@ -7,7 +7,6 @@ package node
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/consensus"
@@ -15,9 +14,6 @@ import (
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 )
-
-// maxPlanHold is for how long saves and fetched contents wait for an entry that has been planned. Either spoils the plan.
-const maxPlanHold = 10 * time.Millisecond
 
 // A Planner lends a thread to one job at a time. Only the coordinator calls its methods.
 type Planner interface {
@@ -34,24 +30,30 @@ type Planner interface {
 type planAhead struct {
 	batch *pb.Batch
 	sum   uint64 // of the state
-	at    clock.Instant
 	plan  *state.Plan // the Planner's, until that is done
 }
 
 // planNext has the master's next entry planned, unless it is already.
 func (n *Node) planNext() {
 	if n.master != nil && n.ahead.batch == nil {
-		n.startPlan(n.now, n.office.term)
+		n.startPlan(n.office.term)
 	}
 }
 
-func (n *Node) startPlan(now clock.Instant, term uint64) {
+// Settle does what may trail an entry, unless the Planner has. Call it after Process, once the effects are carried out. It needs no Lock.
+func (n *Node) Settle() {
+	if n.ahead.batch == nil {
+		n.state.Settle()
+	}
+}
+
+func (n *Node) startPlan(term uint64) {
 	batch := n.master.OldestInFlight()
 	if batch == nil || n.cfg.Planner == nil {
 		return
 	}
 	if n.cfg.Planner.IsWorthwhile(len(batch.Commands) + len(batch.AddedInterests) + len(batch.RemovedInterests)) {
-		n.ahead = planAhead{batch: batch, sum: n.state.Sum(), at: now}
+		n.ahead = planAhead{batch: batch, sum: n.state.Sum()}
 		st, plan := n.state, &n.ahead.plan
 		n.cfg.Planner.Start(func() {
 			st.Settle()
@@ -62,24 +64,16 @@ func (n *Node) startPlan(now clock.Instant, term uint64) {
 
 func (n *Node) isPlanning() bool { return n.ahead.batch != nil && !n.cfg.Planner.IsDone() }
 
-// isPlanHeld reports whether work that would spoil a plan should wait for its entry.
-func (n *Node) isPlanHeld(now clock.Instant) bool {
-	return n.ahead.batch != nil && now.Sub(n.ahead.at) < maxPlanHold
-}
-
-// takePlan returns what has been planned ahead, once the Planner has finished with the state.
-func (n *Node) takePlan() planAhead {
+// awaitPlanner returns once that has finished with the state.
+func (n *Node) awaitPlanner() {
 	if n.ahead.batch != nil {
 		n.cfg.Planner.Wait()
 	}
-	ahead := n.ahead
-	n.ahead = planAhead{}
-	return ahead
 }
 
-// stopReaders must come before anything that writes to the state. It gives up any plan.
+// stopReaders must come before anything that writes to what queries read.
 func (n *Node) stopReaders() {
-	n.takePlan()
+	n.awaitPlanner()
 	if n.master != nil {
 		n.master.StopShards()
 	}
@@ -114,9 +108,7 @@ func (n *Node) applyCommitted() {
 	}
 	n.consensus.KeepHistory(n.state.Version() >= HistoryVersion) // mutant:history-handleReady
 	n.dropMasterIfDeposed(n.now)
-	if len(n.fetches.done) > 0 && !n.isPlanHeld(n.now) {
-		n.takeFetched(n.now)
-	}
+	n.takeFetched(n.now)
 }
 
 // An installation is what came of one entry.
@@ -126,7 +118,7 @@ type installation struct {
 	rose     bool   // the cell's version
 	audit    uint64 // its hash, if the entry had one
 
-	unreadable, damage error
+	unreadable, damage, badContents error
 }
 
 func (n *Node) apply(e consensus.Entry, isLast bool) {
@@ -143,34 +135,33 @@ func (n *Node) apply(e consensus.Entry, isLast bool) {
 		n.waits.Observe(now, e.Index, e.Term, nil, n.state)
 		return
 	}
-	// Saves and fetched contents can be taken in only between an install and the next plan.
-	plansNext := isLast && len(n.fetches.done) == 0 && !n.saves.wantsState(now)
 	var in installation
-	n.unlocked(func() { in = n.install(now, e, plansNext) })
+	n.unlocked(func() { in = n.install(now, e, isLast) })
 	switch {
 	case in.unreadable != nil:
 		n.Halt(n.now, fmt.Errorf("cannot apply log entry %d: %w", e.Index, in.unreadable))
 	case in.damage != nil:
 		n.diverge(n.now, fmt.Errorf("cannot apply log entry %d: %w: %w", e.Index, ErrFaultInMemory, in.damage))
+	case in.badContents != nil:
+		n.diverge(n.now, in.badContents)
 	default:
 		n.noteInstalled(e, in)
 	}
 }
 
 // install applies an entry to the state, and gives any master the outcomes. It has no Lock.
-func (n *Node) install(now clock.Instant, e consensus.Entry, plansNext bool) (in installation) {
+func (n *Node) install(now clock.Instant, e consensus.Entry, isLast bool) (in installation) {
 	defer explainPanic(e.Index)
 	if in.batch, in.unreadable = n.batchOf(e); in.unreadable != nil {
 		return in
 	}
 	in.rose = in.batch.Version > n.state.Version()
-	ahead := n.takePlan()
+	n.awaitPlanner()
+	ahead := n.ahead
+	n.ahead = planAhead{}
 	n.state.NoteEventsOf(e.Index)
 	if ahead.batch != in.batch || ahead.sum != n.state.Sum() {
 		ahead.plan = n.state.Plan(e.Term, in.batch)
-	}
-	if n.IsLargeMaster() {
-		n.master.PrepareToFinish()
 	}
 	n.stopReaders()
 	in.outcomes = n.state.Install(ahead.plan)
@@ -181,12 +172,20 @@ func (n *Node) install(now clock.Instant, e consensus.Entry, plansNext bool) (in
 	if in.batch.Audit != nil {
 		in.audit = n.state.Audit(in.batch.Audit) // which moves the audits' cursor, and so changes the sum
 	}
-	if n.master != nil {
-		n.master.Installed()
-		if plansNext {
-			n.startPlan(now, e.Term)
-		}
-		n.master.Finish(now, in.outcomes)
+	if n.master == nil {
+		return in // the sum is not kept waiting for Settle
+	}
+	n.master.Installed(now, in.outcomes)
+	if isLast {
+		in.badContents = n.takeContents(now) // while the readers stand still anyway
+	}
+	if isLast && !n.saves.wantsState(now) { // a save cannot be taken beside the Planner
+		n.startPlan(e.Term)
+	}
+	n.master.StartShards()
+	n.master.Finish(in.outcomes)
+	if !isLast {
+		n.state.Settle()
 	}
 	return in
 }

@@ -13,6 +13,8 @@ const (
 	// So many Fetches for reads may be under way, of so many files each.
 	maxFetches = 16
 	fetchFiles = 16
+	// The shards are stopped for fetched contents no more often than fetchGap.
+	fetchGap = time.Millisecond
 	// fetchTimeouts is how many election timeouts a master waits for one, up to maxFetchWait, which leaves time for a handover (P10).
 	fetchTimeouts = 10
 	maxFetchWait  = 3 * time.Second
@@ -35,7 +37,8 @@ type fetcher struct {
 	reading []*Fetch      // oldest first; at most maxFetches
 	ticked  clock.Instant // when their waits were last brought up to date
 
-	done []*Fetch // they wait for a master's shards to stand still
+	done    []*Fetch      // they wait for a master's shards to stand still
+	takenAt clock.Instant // when the last were taken in
 
 	scrubbing *Fetch // nil between steps
 	scrubAt   clock.Instant
@@ -111,37 +114,48 @@ func (n *Node) startFetches(now clock.Instant) {
 // Fetched reports that a Fetch is done.
 func (n *Node) Fetched(f *Fetch) { n.fetches.done = append(n.fetches.done, f) }
 
-// takeFetched takes in the contents that have come, unless shards are reading the state.
+// takeFetched takes in the contents that have come, unless they can wait for an entry that is about to be installed.
 func (n *Node) takeFetched(now clock.Instant) {
-	if n.master != nil && !n.master.IsMeeting() {
+	if len(n.fetches.done) == 0 || n.halted != nil || n.isPlanning() {
 		return
 	}
-	done, isHalted := n.fetches.done, n.halted != nil
-	n.fetches.done = nil
+	if n.master != nil && !n.master.AreShardsStopped() && now < n.fetches.takenAt.Add(fetchGap) {
+		return
+	}
 	var damage error
-	n.unlocked(func() {
-		for _, f := range done {
-			scrubbed := n.fetches.finish(f)
-			if n.incoming == nil && !isHalted && damage == nil { // a snapshot may have taken the store ahead of our state
-				damage = n.takeContents(now, f, scrubbed)
-			}
-		}
-	})
+	n.unlocked(func() { damage = n.takeContents(now) })
 	if damage != nil {
 		n.diverge(n.now, damage)
 	}
 }
 
-func (n *Node) takeContents(now clock.Instant, f *Fetch, scrubbed bool) error {
-	n.state.Contents.PrefetchFetched(f.Files)
-	for _, file := range f.Files {
-		if err := n.state.Contents.Verify(file); err != nil {
-			return err
+// takeContents returns an error if the store is damaged. It needs no Lock.
+func (n *Node) takeContents(now clock.Instant) error {
+	done := n.fetches.done
+	n.fetches.done, n.fetches.takenAt = nil, now
+	for _, f := range done {
+		scrubbed := n.fetches.finish(f)
+		if n.incoming != nil {
+			continue // a snapshot may have taken the store ahead of our state
 		}
-		if n.master != nil && !scrubbed {
-			n.stopReaders()
-			n.master.Fetched(now, file)
+		n.state.Contents.PrefetchFetched(f.Files)
+		for _, file := range f.Files {
+			if err := n.state.Contents.Verify(file); err != nil {
+				return err
+			}
+			if n.master != nil && !scrubbed {
+				n.stopReaders()
+				n.master.Fetched(now, file)
+			}
 		}
 	}
 	return nil
+}
+
+// deadline returns when takeFetched should next be called, if that may be before the next Tick.
+func (fs *fetcher) deadline() clock.Instant {
+	if len(fs.done) == 0 {
+		return clock.Never
+	}
+	return fs.takenAt.Add(fetchGap)
 }

@@ -28,6 +28,8 @@ type proxyLink struct {
 	probe uint64        // the last that it sent
 	claim *pb.LinkClaim // nil until the proxy has said that it uses the link
 
+	isStandalone bool // see MarkStandalone
+
 	status  *pb.ProxyStatus // its last announcement; nil for a replica's own proxy
 	heardAt clock.Instant
 }

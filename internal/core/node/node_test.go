@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -83,6 +84,9 @@ func newCellWith(t *testing.T, size int, electionTimeout time.Duration, seeds ..
 			}
 		})
 		cfg := node.Config{Consensus: consensus.Config{Name: m.Name, Seed: uint64(i), ElectionTimeout: electionTimeout}, Leases: leases, Seeds: seeds, RaiseAfter: raiseAfter, Lock: r}
+		if strings.HasPrefix(t.Name(), "TestAnswersThatShardsMakeAside") {
+			cfg.Shards = master.Shards{Count: 2, Runner: eagerRunner{}, LightLoad: master.NeverLight}
+		}
 		r.position, r.logging = founding, consensus.NewWitness(&r.witness)
 		if r.node, err = node.New(c.now, cfg, consensus.Disk{Position: founding, Witness: r.logging}, r.state, r); err != nil {
 			t.Fatal(err)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/consensus"
+	"github.com/tallowmere/bastion/internal/core/master"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/version"
 )
@@ -54,6 +55,9 @@ type office struct {
 
 	entryGap     time.Duration // see master.EntryGap
 	hasLightLoad bool
+
+	answers *master.Answers
+	spare   []master.Answer // kept only for its memory
 }
 
 // stageNews is what the coordinator has yet to act on.

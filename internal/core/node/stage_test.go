@@ -44,3 +44,22 @@ func TestSumThatComesWhileTheMasterAppliesIsCounted(t *testing.T) {
 		t.Error("the reply waits for another poll")
 	}
 }
+
+// An eagerRunner does all the shards' work as they are started.
+type eagerRunner struct{}
+
+func (eagerRunner) Stop()            {}
+func (eagerRunner) Notify(_, _ bool) {}
+
+func (eagerRunner) Start(shards []int, step func(int) bool) {
+	for _, shard := range shards {
+		for step(shard) {
+		}
+	}
+}
+
+// Cells that are made under this name have an eagerRunner.
+func TestAnswersThatShardsMakeAsideWaitForTheSameEvidence(t *testing.T) {
+	t.Run("a poll", TestMasterWhoseClockStoppedSaysNothing)
+	t.Run("a sum", TestWrongMasterServesNothingBeforeTheAudit)
+}

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallowmere/bastion/internal/core/master"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -18,7 +17,8 @@ type heard struct {
 
 func (r *replica) fromStandalone(up *pb.Uplink) (h heard) {
 	up.Epoch, r.sent = r.epoch(), nil
-	r.node.FromStandaloneProxy(r.now, link, master.Screen(up))
+	r.node.MarkStandalone(link)
+	r.node.FromProxy(r.now, link, up)
 	r.run(100 * time.Millisecond)
 	for _, d := range r.sent {
 		for _, replies := range d.Replies {
@@ -101,5 +101,24 @@ func TestAStandaloneProxyAcknowledgesNothingForAnAdministrator(t *testing.T) {
 	c.run(100 * time.Millisecond)
 	if m.state.Lookup("/f").Version() == 0 {
 		t.Error("the write still waits, after the same acknowledgement by a replica")
+	}
+}
+
+func TestNewMasterKnowsWhichProxiesStandAlone(t *testing.T) {
+	c, rs := cellWithFile(t, 3)
+	for _, r := range rs {
+		r.node.MarkStandalone(link)
+	}
+	rs[0].paused = true
+	m := c.awaitMaster()
+	c.run(time.Second)
+	m.sent = nil
+	m.call(&pb.Request{Read: &pb.Read{Name: "/f"}})
+	c.run(100 * time.Millisecond)
+	isRefusal := func(d *pb.Downlink) bool {
+		return len(d.Replies) > 0 && d.Replies[0].Reply.Error.GetCode() == pb.Code_PERMISSION
+	}
+	if !slices.ContainsFunc(m.sent, isRefusal) {
+		t.Errorf("an administrator's read got %v", m.sent)
 	}
 }

@@ -116,6 +116,16 @@ func (h *sumHistory) indexOf(sum uint64) uint64 {
 	return h.latest().index
 }
 
+// indexOfRecent is indexOf for a state that may have gone on since, or whose last entry has yet to be added.
+func (h *sumHistory) indexOfRecent(sum uint64) uint64 {
+	for _, own := range slices.Backward(h.changes) {
+		if own.sum == sum {
+			return own.index
+		}
+	}
+	return h.applied + 1
+}
+
 func (h *sumHistory) isConfirmed(index uint64) bool { return index <= h.confirmed.index }
 
 // isSound reports whether this replica may give its sum.

@@ -41,19 +41,6 @@ func (s *stageLock) Unlock() {
 	}
 }
 
-// runInputs runs those that are waiting now. The caller holds the lock.
-func (s *stageLock) runInputs() {
-	n := len(s.inputs)
-	if n == 0 {
-		return
-	}
-	now := clock.Now()
-	for range n {
-		in := <-s.inputs
-		in(now)
-	}
-}
-
 // postToConsensus queues an input for the stage, and reports false if the replica is stopping.
 func (r *Replica) postToConsensus(in input) bool {
 	defer signal(r.stage.wake)
@@ -98,7 +85,7 @@ func (r *Replica) stepConsensus() (needsPass bool) {
 		return false
 	}
 	defer s.Unlock()
-	s.runInputs()
+	r.inputs.runWaiting(s.inputs)
 	now := clock.Now()
 	if now.Sub(s.tickedAt) >= lateTick {
 		s.tickedAt = now

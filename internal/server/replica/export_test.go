@@ -103,15 +103,10 @@ func (r *Replica) FlushUntilStopped(ctx context.Context) {
 // Damage stops a running replica as a check that found its store damaged would.
 func (r *Replica) Damage() { r.stop(storage.ErrDamaged) }
 
-// HoldLoop keeps the loop of a running replica in one input, as a long step would, until the function is called.
+// HoldLoop keeps the loop of a running replica from its next pass, as a long step would, until the function is called.
 func (r *Replica) HoldLoop() (release func()) {
-	held, released := make(chan struct{}), make(chan struct{})
-	r.inputs.post(r.inputs.leases, func(clock.Instant) {
-		close(held)
-		<-released
-	})
-	<-held
-	return func() { close(released) }
+	r.inputs.owner.Lock()
+	return r.inputs.owner.Unlock
 }
 
 // Applied returns the index of the last entry that a running replica has applied.

@@ -2,7 +2,7 @@ package replica
 
 // To hand an input to the loop wakes a second thread, which costs a follower more than most of its passes do.
 // So while passes are short, the goroutine that has read a peer's message or synced the log runs the pass itself.
-// Whoever runs one holds inputQueues.owner, and is "the loop" wherever this package says so.
+// Whoever runs one holds inputQueue.owner, and is "the loop" wherever this package says so.
 // Inputs still go through their queues, so their order is as it was. journal/write-path.md has the measurements.
 
 import (
@@ -11,7 +11,7 @@ import (
 )
 
 // runPassIfShort has a pass taken, by the caller if that will not take long. The caller must hold no lock.
-func (q *inputQueues) runPassIfShort() {
+func (q *inputQueue) runPassIfShort() {
 	if q.passIsShort.Load() && q.owner.TryLock() {
 		q.release(q.pass())
 	} else {
@@ -28,14 +28,16 @@ func crashOnPanic() {
 }
 
 // release gives up the node.
-func (q *inputQueues) release(more bool) {
+func (q *inputQueue) release(more bool) {
 	q.owner.Unlock()
 	if more || q.isDue() {
 		q.wakeLoop()
 	}
 }
 
-// isDue reports whether some input should have a pass now.
-func (q *inputQueues) isDue() bool { return len(q.urgent) > 0 || !q.gathers.Load() && q.waiting() > 0 }
+// isDue reports whether something should have a pass now.
+func (q *inputQueue) isDue() bool {
+	return len(q.urgent) > 0 || !q.gathers.Load() && q.delivered.Load()
+}
 
-func (q *inputQueues) wakeLoop() { signal(q.wake) }
+func (q *inputQueue) wakeLoop() { signal(q.wake) }

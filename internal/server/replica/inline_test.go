@@ -8,17 +8,17 @@ import (
 	"github.com/tallowmere/bastion/internal/clock"
 )
 
-func shortPassQueues() *inputQueues {
-	q := newInputQueues(nil)
+func shortPassQueues() *inputQueue {
+	q := newInputQueue(nil)
 	q.passIsShort.Store(true)
 	q.pass = func() bool {
-		q.runUrgent()
+		q.runWaiting(q.urgent)
 		return false
 	}
 	return q
 }
 
-func (q *inputQueues) runUrgently(in input) {
+func (q *inputQueue) runUrgently(in input) {
 	q.enqueue(q.urgent, in)
 	q.runPassIfShort()
 }

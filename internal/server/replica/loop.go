@@ -1,12 +1,10 @@
 package replica
 
-// One goroutine, the loop, is the node's coordinator. Peers' messages and the log's writes go to its consensus
-// stage (consensus.go). Whatever else the other goroutines learn, they post to one of the loop's four queues:
+// One goroutine, the loop, is the node's coordinator. The others do I/O, and give what they learn to the stage that needs it:
 //
-//	the store, snapshots and operators ────────────────────── urgent ─┐
-//	KeepAlives and acknowledgements ───────────────────────── leases ─┤
-//	clients' changes and checks ────────────────────────────── calls ─┼─ loop
-//	clients' reads ─────────────────────────────────────────── reads ─┘
+//	peers' messages, and the log's writes ─────────── the consensus stage (consensus.go)
+//	proxies' KeepAlives, reads and changes ────────── the master's shards (service.go)
+//	the store, snapshots, links and operators ─────── the loop (queues.go)
 //
 // The loop never waits for I/O: what the node asks for goes to queues whose
 // bounds the node keeps to. While it sleeps, another goroutine may run a pass: see inline.go.
@@ -63,17 +61,13 @@ func (r *Replica) pass(alarm *alarm, ticked bool) (more bool) {
 	case <-r.inputs.wake: // this pass serves it
 	default:
 	}
-	if len(r.inputs.urgent) > 0 {
-		r.stage.Lock()
-		r.inputs.runUrgent()
-		r.stage.Unlock()
-	}
-	r.inputs.takeTurns()
-	r.takeCalls()
-
+	r.inputs.delivered.Store(false)
+	defer func() { r.busy += time.Since(began) }()
+	defer r.node.Settle()
 	r.stage.Lock()
 	defer r.stage.Unlock()
-	r.stage.runInputs()
+	r.inputs.runWaiting(r.stage.inputs)
+	r.inputs.runWaiting(r.inputs.urgent)
 	now := clock.Now()
 	r.stage.passedAt = now // mutant:P10-passedAt
 	if ticked {
@@ -84,15 +78,24 @@ func (r *Replica) pass(alarm *alarm, ticked bool) (more bool) {
 	}
 	more = r.node.Process(now)
 	r.publishCell() // before any report says that this replica has joined
-	at := r.node.Deadline()
+	at, isLarge := r.node.Deadline(), r.node.IsLargeMaster()
 	alarm.set(now, at)
-	r.inputs.gathers.Store(r.inputs.isLarge && now < at && at <= now.Add(maxGathering))
+	r.inputs.gathers.Store(isLarge && now < at && at <= now.Add(maxGathering))
 	r.inputs.passIsShort.Store(r.node.IsQuietFollower())
-	r.peers.writesAside = r.node.IsLargeMaster()
+	r.peers.writesAside = isLarge
 	took := time.Since(began)
-	r.endStep(now, took >= longPass && r.inputs.waiting() > 0)
-	r.busy += time.Since(began)
+	r.endStep(now, took >= longPass && r.inputs.delivered.Load())
 	return more
+}
+
+// hearShard takes a shard's word that it has something for another stage.
+func (r *Replica) hearShard(hasAnswers, hasResults bool) {
+	if hasAnswers {
+		signal(r.stage.wake)
+	}
+	if hasResults {
+		r.inputs.wakeLoop()
+	}
 }
 
 // closeStage ends all steps of the consensus stage.
@@ -153,7 +156,6 @@ func (r *Replica) tick(now clock.Instant) {
 	}
 	r.stage.tickedAt = now
 	r.node.Tick(now)
-	r.inputs.isLarge = r.node.IsLargeMaster()
 	if now >= r.refreshAt {
 		r.refresh(now)
 	}

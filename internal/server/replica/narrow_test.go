@@ -54,7 +54,7 @@ func viewOfFiles(t *testing.T, count int) *storage.View {
 func TestKnownIssueSnapshotOverflowsANarrowLinksQueue(t *testing.T) {
 	view := viewOfFiles(t, 15)
 	synctest.Test(t, func(t *testing.T) {
-		r := &Replica{ctx: t.Context(), inputs: newInputQueues(nil)}
+		r := &Replica{ctx: t.Context(), inputs: newInputQueue(nil)}
 		close(r.inputs.ended) // there is no loop to ask, so a snapshot that gets to its end gives errStopped
 		link := &narrowLink{bytesPerSecond: 10_000_000 / 8, queue: 500 * time.Millisecond}
 		knownbug.Expect(t, func() error {

@@ -1,4 +1,4 @@
-// Package workers runs the shards of a core beside the goroutine that owns it.
+// Package workers runs the stages of a core beside the goroutine that owns it.
 package workers
 
 import (
@@ -10,160 +10,146 @@ import (
 
 const (
 	// More shards than maxShards would only make their batches smaller, since the owner is then the limit.
-	maxShards = 6
-	// workPerThread is the least work that is worth waking a thread for. On a virtual machine that can take 0.2 ms.
-	workPerThread = 300 * time.Microsecond
+	maxShards = 8
 	// The owner spins for so long while the last steps finish. To sleep and be woken takes longer.
-	maxSpin = workPerThread
-	// Shards that have been behind for starvedAfter may run for as long as they were stopped, up to maxOwed. So a busy owner cannot starve them.
+	maxSpin = 300 * time.Microsecond
+	// Shards that have been behind for starvedAfter may run for as long as they were stopped, up to maxOwed. So no flood of costly entries can starve them.
 	starvedAfter = 10 * time.Millisecond
 	maxOwed      = 2 * starvedAfter
 )
 
-// A Pool runs shards, and measures how busy each is. Only the owner calls its methods.
+// A Pool implements master.Runner, with a goroutine for each shard, and measures how busy each is.
 type Pool struct {
-	busy       []atomic.Int64 // nanoseconds, by shard
-	round      *round
-	goroutines Reused
+	notify  func(hasAnswers, hasResults bool)
+	threads []thread
+	running sync.WaitGroup
 
-	// From the last round.
-	threads     int // for the next
-	isBehind    bool
-	stoppedAt   time.Time
-	behindSince time.Time // the start of the first round that they have not finished
+	gate     sync.RWMutex // threads hold it to read while they take steps, and the owner to write while they are stopped
+	step     func(shard int) (more bool)
+	stopping atomic.Bool
 
-	owed time.Duration // to the present round, if the last left it behind
+	unfinished atomic.Uint32 // a bit for each shard
+	finished   chan struct{} // says that one has just finished
+
+	stoppedAt, behindSince time.Time
+	owedUntil              time.Time // when they will have run for as long as they were last stopped
+}
+
+type thread struct {
+	wake chan struct{} // nil until it is first needed
+	busy atomic.Int64  // nanoseconds
 }
 
 // New returns a pool for the threads of this process. It leaves some of them to the owner, to sockets and to disks.
-func New() *Pool {
-	shards := min(max((runtime.GOMAXPROCS(0)+1)*5/9, 1), maxShards)
-	return &Pool{busy: make([]atomic.Int64, shards), threads: 1}
+func New(notify func(hasAnswers, hasResults bool)) *Pool {
+	return newPool(min(max((runtime.GOMAXPROCS(0)+1)*5/9, 1), maxShards), notify)
+}
+
+func newPool(shards int, notify func(hasAnswers, hasResults bool)) *Pool {
+	p := &Pool{notify: notify, threads: make([]thread, shards), finished: make(chan struct{}, 1), stoppedAt: time.Now()}
+	p.gate.Lock()
+	p.stopping.Store(true)
+	return p
 }
 
 // Shards returns how many the pool is for.
-func (p *Pool) Shards() int { return len(p.busy) }
+func (p *Pool) Shards() int { return len(p.threads) }
 
 // Busy returns for how long each shard has run.
 func (p *Pool) Busy() []time.Duration {
-	busy := make([]time.Duration, len(p.busy))
+	busy := make([]time.Duration, len(p.threads))
 	for i := range busy {
-		busy[i] = time.Duration(p.busy[i].Load())
+		busy[i] = time.Duration(p.threads[i].busy.Load())
 	}
 	return busy
 }
 
-// Start implements shard.Runner.
+// Start implements master.Runner.
 func (p *Pool) Start(shards []int, step func(shard int) (more bool)) {
-	r := &round{shards: shards, step: step, busy: p.busy, done: make(chan struct{})}
-	p.round = r
-	if !p.isBehind {
-		p.behindSince = time.Now()
+	if p.stopping.Load() {
+		p.step = step
+		p.owedUntil = time.Now().Add(min(time.Since(p.stoppedAt), maxOwed))
+		p.unfinished.Store(0)
+		p.stopping.Store(false)
+		p.gate.Unlock()
 	}
-	p.owed = min(time.Since(p.stoppedAt), maxOwed)
-	for range min(p.threads, len(shards)) {
-		p.goroutines.Go(func() { r.work(time.Time{}) })
+	for _, shard := range shards {
+		t := &p.threads[shard]
+		if t.wake == nil {
+			t.wake = make(chan struct{}, 1)
+			p.running.Go(func() { p.work(shard, t) })
+		}
+		p.unfinished.Or(1 << shard)
+		signal(t.wake)
 	}
 }
 
-// Stop implements shard.Runner. It never waits for a thread that has yet to wake.
-func (p *Pool) Stop() {
-	r := p.round
-	if p.isBehind && time.Since(p.behindSince) >= starvedAfter {
-		r.catchUp(p.owed)
+func signal(wake chan<- struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
 	}
-	r.stop()
-	p.stoppedAt = time.Now()
-	p.isBehind = !r.isFinished()
-	needed := int(time.Duration(r.took.Load())/workPerThread) + 1
-	if p.isBehind && r.ranFor() >= workPerThread/2 {
-		needed = p.threads + 1
-	} else if p.isBehind {
-		needed = p.threads
-	}
-	p.threads = min(max(needed, p.threads-1), len(p.busy))
 }
+
+func (p *Pool) work(shard int, t *thread) {
+	for range t.wake {
+		if !p.gate.TryRLock() {
+			continue // the next Start wakes it again
+		}
+		began, more := time.Now(), true
+		for more && !p.stopping.Load() {
+			more = p.step(shard)
+		}
+		if !more {
+			p.unfinished.And(^uint32(1 << shard))
+			signal(p.finished)
+		}
+		p.gate.RUnlock()
+		t.busy.Add(int64(time.Since(began)))
+	}
+}
+
+// Stop implements master.Runner. Unless they are starved, it does not wait for a thread that has yet to wake.
+func (p *Pool) Stop() {
+	p.catchUp()
+	defer func() { p.stoppedAt = time.Now() }()
+	p.stopping.Store(true)
+	for began := time.Now(); time.Since(began) < maxSpin; {
+		if p.gate.TryLock() {
+			return
+		}
+	}
+	p.gate.Lock()
+}
+
+func (p *Pool) catchUp() {
+	switch {
+	case p.unfinished.Load() == 0:
+		p.behindSince = time.Time{}
+	case p.behindSince.IsZero():
+		p.behindSince = time.Now()
+	case time.Since(p.behindSince) >= starvedAfter:
+		for p.unfinished.Load() != 0 && time.Now().Before(p.owedUntil) {
+			select {
+			case <-p.finished:
+			case <-time.After(time.Until(p.owedUntil)):
+			}
+		}
+	}
+}
+
+// Notify implements master.Runner.
+func (p *Pool) Notify(hasAnswers, hasResults bool) { p.notify(hasAnswers, hasResults) }
 
 // Close stops the shards if they are running, and ends its goroutines.
 func (p *Pool) Close() {
-	if p.round != nil {
-		p.round.stopping.Store(true)
+	if !p.stopping.Load() {
+		p.Stop()
 	}
-	p.goroutines.Close()
-}
-
-// A round lasts from a Start to its Stop.
-type round struct {
-	shards []int
-	step   func(shard int) bool
-	busy   []atomic.Int64
-
-	done     chan struct{} // closed when every shard has finished
-	working  sync.RWMutex  // threads hold it to read, and stop takes it for good
-	stopping atomic.Bool
-
-	beganAt         atomic.Pointer[time.Time] // when the first thread woke
-	taken, finished atomic.Int64              // shards
-	took            atomic.Int64              // nanoseconds, by all of them
-}
-
-func (r *round) isFinished() bool { return int(r.finished.Load()) == len(r.shards) }
-
-func (r *round) ranFor() time.Duration {
-	if began := r.beganAt.Load(); began != nil {
-		return time.Since(*began)
-	}
-	return 0
-}
-
-// work takes one shard after another, until there are none, the round stops, or the deadline passes if there is one.
-func (r *round) work(deadline time.Time) {
-	if !r.working.TryRLock() {
-		return
-	}
-	defer r.working.RUnlock()
-	began := time.Now()
-	r.beganAt.CompareAndSwap(nil, new(began))
-	mayGoOn := func() bool { return !r.stopping.Load() && (deadline.IsZero() || time.Now().Before(deadline)) }
-	for more := false; !more && !r.stopping.Load(); {
-		next := int(r.taken.Add(1)) - 1
-		if next >= len(r.shards) {
-			return
-		}
-		shard := r.shards[next]
-		for more = r.step(shard); more && mayGoOn(); {
-			more = r.step(shard)
-		}
-		took := time.Since(began)
-		began = began.Add(took)
-		r.busy[shard].Add(int64(took))
-		r.took.Add(int64(took))
-		if !more && int(r.finished.Add(1)) == len(r.shards) {
-			close(r.done)
+	for i := range p.threads {
+		if wake := p.threads[i].wake; wake != nil {
+			close(wake)
 		}
 	}
-}
-
-// catchUp lets the shards run for so long in all. The caller takes those that no thread has.
-func (r *round) catchUp(owed time.Duration) {
-	left := owed - r.ranFor()
-	if left <= 0 {
-		return
-	}
-	deadline := time.Now().Add(left)
-	r.work(deadline)
-	select {
-	case <-r.done:
-	case <-time.After(time.Until(deadline)):
-	}
-}
-
-func (r *round) stop() {
-	r.stopping.Store(true)
-	for began := time.Now(); time.Since(began) < maxSpin; {
-		if r.working.TryLock() {
-			return
-		}
-	}
-	r.working.Lock()
+	p.running.Wait()
 }

@@ -19,8 +19,7 @@ var (
 // asIfLarge lowers the sizes from which a master runs its shards on threads, and a proxy
 // is left to invalidate, gives notice and shares reads. The code that does those is as shipped.
 var asIfLarge = []overlay.Patch{
-	{File: "internal/server/replica/replica.go", Old: "Runner: r.shards},", New: "Runner: r.shards, RunFrom: 1}, AlwaysWideFrom: 2,"},
-	{File: "internal/server/workers/workers.go", Old: "range min(p.threads, len(shards))", New: "range shards"},
+	{File: "internal/server/replica/replica.go", Old: "Runner: r.shards},", New: "Runner: r.shards, LightLoad: 24}, AlwaysWideFrom: 2,"},
 	{File: "internal/server/workers/planner.go", Old: "leastPlanned = 64", New: "leastPlanned = 1"},
 	{File: "internal/core/relay/notice.go", Old: "cmp.Or(p.fixed, ", New: "cmp.Or(20*time.Millisecond, "},
 	{File: "internal/core/relay/sharedread.go", Old: "defaultShareFrom = 8", New: "defaultShareFrom = 2"},
@@ -28,8 +27,8 @@ var asIfLarge = []overlay.Patch{
 
 // landmarks are lines that such a run must reach, with a condition true. Its servers log each time that they do.
 var landmarks = []struct{ what, file, line, condition string }{
-	{"a thread ran a shard", "internal/server/workers/workers.go", "r.took.Add(int64(took))", "deadline.IsZero()"},
-	{"a thread ran one of several shards", "internal/server/workers/workers.go", "r.took.Add(int64(took))", "deadline.IsZero() && len(r.shards) > 1"},
+	{"a thread ran a shard", "internal/server/workers/workers.go", "signal(p.finished)", "true"},
+	{"a thread ran one of several shards", "internal/server/workers/workers.go", "signal(p.finished)", "p.unfinished.Load() != 0"},
 	{"a cacher took notice", "internal/core/relay/notice.go", "w := cacher.of", "true"},
 }
 

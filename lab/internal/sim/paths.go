@@ -32,6 +32,7 @@ const (
 	PeerHungUp               Path = "replica told that a peer's connections had closed"
 	AlarmRang                Path = "replica woken at its deadline"
 	ConsensusOvertook        Path = "consensus took a step in the midst of the coordinator's"
+	ShardAnsweredAside       Path = "shard gave the outbox its own answers"
 	PlannedAhead             Path = "entry planned before it was committed"
 	ServedThroughGrayFailure Path = "every client served while a sickness lasted"
 	UnhealthyMasterReplaced  Path = "sick master replaced in time"

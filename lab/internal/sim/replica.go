@@ -129,7 +129,7 @@ func (r *replica) start() {
 	r.linkClaims = newLinkClaims()
 	r.seeds, r.callers, r.peerConns = r.configuredMembers(), map[uint64]dialler{}, map[string]*replica{}
 	r.status = &pb.ReplicaStatus{State: string(consensus.Unproven), Applied: found.Position.Index}
-	r.sharded = r.shards()
+	r.sharded = r.shards(r)
 	r.stages = r.newStages()
 	var err error
 	r.node, err = node.New(r.clockAt(r.now), node.Config{
@@ -317,7 +317,7 @@ func (r *replica) accept(e *end) {
 			r.ledger.observeUplink(r, r.linkClaims.inUse[link].GetProxy(), up)
 		}
 		r.wantsProbe = r.wantsProbe || !up.IsAboutLink()
-		r.node.FromProxy(now, link, up)
+		r.stages.fromProxy(now, link, up)
 	}
 	e.broken = func(clock.Instant) {
 		r.node.LinkDown(link)

@@ -3,40 +3,62 @@ package sim
 import (
 	"math/rand/v2"
 	"slices"
+	"time"
 
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/master"
 )
 
 // A sharding returns the shards for one run of a replica.
-type sharding func() master.Shards
+type sharding func(*replica) master.Shards
 
 // shardsFor gives the masters of one seed in three several shards that run beside them, as those of a large cell have.
 func shardsFor(seed uint64) sharding {
 	dice := rand.New(rand.NewPCG(seed, 1))
 	if dice.IntN(3) != 0 {
-		return func() master.Shards { return master.Shards{} }
+		return func(*replica) master.Shards { return master.Shards{} }
 	}
 	count := 2 + dice.IntN(4)
-	light := int(seed % 2 * 12) // so that half of them often pass between the runner and the coordinator
-	return func() master.Shards {
-		return master.Shards{Count: count, Runner: &shardRunner{dice: dice}, RunFrom: 1, LightLoad: light}
+	light := []int{master.NeverLight, 12}[seed%2] // so that half of them often pass between the runner and the coordinator
+	return func(r *replica) master.Shards {
+		return master.Shards{Count: count, Runner: &shardRunner{replica: r, dice: dice}, LightLoad: light}
 	}
 }
 
-// A shardRunner steps shards in a random order, both before and after what the coordinator does meanwhile. It may leave work undone.
+// A shardRunner steps shards in a random order: as they are started and stopped, whenever
+// the coordinator gives up its lock, and a little later. A stop may leave work undone.
 type shardRunner struct {
-	dice *rand.Rand
-	busy []int
-	step func(shard int) bool
+	replica *replica
+	dice    *rand.Rand
+	busy    []int
+	step    func(shard int) bool
 }
 
 func (r *shardRunner) Start(shards []int, step func(shard int) (more bool)) {
-	r.busy = slices.Clone(shards)
+	for _, shard := range shards {
+		if !slices.Contains(r.busy, shard) {
+			r.busy = append(r.busy, shard)
+		}
+	}
 	r.step = step
-	r.stepSome(2)
+	if r.stepSome(2); len(r.busy) > 0 {
+		r.replica.later(time.Duration(r.dice.IntN(1000))*time.Microsecond, func() {
+			r.replica.post(func(clock.Instant) { r.stepSome(1000) })
+		})
+	}
 }
 
-func (r *shardRunner) Stop() { r.stepSome(12) }
+func (r *shardRunner) Stop() {
+	r.stepSome(12)
+	r.busy = nil
+}
+
+func (r *shardRunner) Notify(hasAnswers, _ bool) {
+	r.replica.stages.isNotified = true
+	if hasAnswers {
+		r.replica.reach(ShardAnsweredAside)
+	}
+}
 
 // stepSome stops before each step with a chance of one in n.
 func (r *shardRunner) stepSome(n int) {

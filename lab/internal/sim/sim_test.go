@@ -15,7 +15,7 @@ var everyPath = []Path{
 	SnapshotFromFollower,
 	WrongReplicaOutvoted, WrongEntryVoid, WokeWithOldClock,
 	ProofInherited, WitnessMetBadDisk, RestartedMajorityServed,
-	HeartbeatRepeated, PeerHungUp, AlarmRang, ConsensusOvertook, PlannedAhead, ServedThroughGrayFailure, UnhealthyMasterReplaced,
+	HeartbeatRepeated, PeerHungUp, AlarmRang, ConsensusOvertook, PlannedAhead, ShardAnsweredAside, ServedThroughGrayFailure, UnhealthyMasterReplaced,
 	NameReused, RemovedStarted, CopyProven, OriginalReadmitted, DirectoriesSwapped, PreparedAgain,
 	EarlierCellRefused, OtherCellRefused, RestoredBeside, ProxyMetOtherCell, ProxyRefused, SessionRefused,
 	Swapped, GrewByTwo, ShrankByTwo, ChangedWithBadDisk, MostBadDisks, BackToSmallerCell, StrayShown, MissingShown,

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/master"
+	"github.com/tallowmere/bastion/internal/pb"
 )
 
 // stages is one run's node.Lock and node.Planner.
@@ -18,6 +20,8 @@ type stages struct {
 	waiting []input // for the consensus stage
 	now     clock.Instant
 	job     func() // nil once it is done
+
+	isNotified bool // by a shard, since the last Process began
 }
 
 func (r *replica) newStages() *stages {
@@ -39,11 +43,24 @@ func (r *replica) postToConsensus(in input) {
 	})
 }
 
+// fromProxy has a batch wait for the next Process, as a real one does, in the runs whose stages do not take turns.
+func (s *stages) fromProxy(now clock.Instant, link master.LinkID, up *pb.Uplink) {
+	if s.dice == nil || up.IsAboutLink() || !s.replica.node.Door().Deliver(now, link, master.Screen(up)) {
+		s.replica.node.FromProxy(now, link, up)
+	}
+}
+
 // process is the node's Process.
 func (s *stages) process(now clock.Instant) (more bool) {
-	s.now = now
+	s.now, s.isNotified = now, false
 	more = s.replica.node.Process(now)
-	return s.stepConsensus(len(s.waiting)) || more
+	if s.dice == nil || s.dice.IntN(2) == 0 {
+		s.replica.node.Settle()
+	}
+	if threads, ok := s.replica.sharded.Runner.(interface{ Wait() (notified bool) }); ok {
+		more = threads.Wait() || more // or time would pass without them
+	}
+	return s.stepConsensus(len(s.waiting)) || more || s.isNotified
 }
 
 // stepConsensus gives the stage so many of its inputs.
@@ -62,6 +79,9 @@ func (s *stages) stepConsensus(n int) (needsProcess bool) {
 func (s *stages) Lock() {}
 
 func (s *stages) Unlock() {
+	if shards, ok := s.replica.sharded.Runner.(*shardRunner); ok {
+		shards.stepSome(2)
+	}
 	if len(s.waiting) > 0 && s.dice.IntN(3) == 0 {
 		s.replica.reach(ConsensusOvertook)
 		s.stepConsensus(1 + s.dice.IntN(len(s.waiting)))

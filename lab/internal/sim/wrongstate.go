@@ -26,9 +26,6 @@ func (f *processFaults) spoilState() {
 			op := &pb.Op{Kind: pick(f.rng, pb.Op_WRITE, pb.Op_DELETE), Path: pick(f.rng, allPaths[:r.settings.paths]...)}
 			c = &pb.Command{Session: sess.Token, Request: math.MaxUint32, Change: &pb.Change{Txn: &pb.Txn{Ops: []*pb.Op{op}}}}
 		}
-		if threads, ok := r.sharded.Runner.(interface{ Wait() }); ok {
-			threads.Wait() // or this fault would be a data race too
-		}
 		r.stages.Wait()
 		c.Invalidated = r.state.Touches(c)
 		r.state.Apply(0, &pb.Batch{Epoch: r.state.Epoch(0), Commands: []*pb.Command{c}})

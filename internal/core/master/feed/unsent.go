@@ -43,3 +43,6 @@ func (u *Unsent) Flushed(now, leftBefore clock.Instant) {
 		u.dated--
 	}
 }
+
+// IsEmpty reports whether every page has left.
+func (u *Unsent) IsEmpty() bool { return len(u.pages) == 0 }

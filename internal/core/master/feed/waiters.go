@@ -51,6 +51,9 @@ func (ws *Waiters[T]) Add(now clock.Instant, root string, revision uint64, call 
 	ws.byRoot[root] = append(ws.byRoot[root], ws.byAge.PushBack(&waiter[T]{Woken[T]{call, revision}, root, now.Add(MaxWait)}))
 }
 
+// IsEmpty reports whether no call waits.
+func (ws *Waiters[T]) IsEmpty() bool { return ws.byAge.Len() == 0 }
+
 // IsDue reports whether Wake may find any, given the present revision.
 func (ws *Waiters[T]) IsDue(now clock.Instant, revision uint64) bool {
 	return ws.byAge.Len() > 0 && (ws.seen != revision || now >= ws.byAge.Front().Value.(*waiter[T]).until)

@@ -3,6 +3,7 @@ package lease
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/state"
@@ -19,30 +20,29 @@ type CacherList struct {
 // A Cacher is a session that may have a copy of the name.
 type Cacher struct {
 	Session *state.Session
-	Until   clock.Instant // when that copy is certain to have expired; zero once it has acknowledged
+	until   atomic.Int64 // it changes only under the lock of the session's Record
 }
+
+// Until returns when that copy is certain to have expired. It is zero once the session has acknowledged, or is noted to have missed the invalidation.
+func (c *Cacher) Until() clock.Instant { return clock.Instant(c.until.Load()) }
 
 // A pendingAck is a session's place among the cachers of an invalidation.
 type pendingAck struct {
-	invalidation *CacherList
-	at           int
-	id           uint64 // of its message
+	cacher  *Cacher
+	message *pb.Invalidation
+	id      uint64 // of that
 }
 
 func (a pendingAck) compare(id uint64) int { return cmp.Compare(a.id, id) }
 
-// settled reports whether the session has acknowledged the invalidation, or is noted to have missed it.
-func (a pendingAck) settled() bool {
-	return a.at >= len(a.invalidation.Cachers) || a.invalidation.Cachers[a.at].Until == 0
-}
+func (a pendingAck) settled() bool { return a.cacher.Until() == 0 }
 
 // settle stops waiting for a session in some invalidations. It adds their ids to settled, for the caller to advance.
 func settle(acks []pendingAck, settled []uint64) []uint64 {
 	for _, a := range acks {
-		if a.settled() {
+		if a.cacher.until.Swap(0) == 0 {
 			continue
 		}
-		a.invalidation.Cachers[a.at].Until = 0
 		if n := len(settled); n == 0 || settled[n-1] != a.id {
 			settled = append(settled, a.id)
 		}
@@ -67,44 +67,59 @@ func (l *Record) Acknowledge(id uint64, settled []uint64) []uint64 {
 	return settled
 }
 
-// ListCachers returns those of the sessions that an invalidation must wait for. It waits for none past expiredBy.
+// ListCachers returns those of the sessions that an invalidation must wait for, and tells each one's
+// lease of its place in that list. It waits for none past expiredBy. Shards may be running.
 func (t *Table) ListCachers(now clock.Instant, message *pb.Invalidation, sessions []*state.Session, expiredBy clock.Instant) []Cacher {
 	for _, sess := range sessions {
 		prefetch.Object(t.Of(sess))
 	}
-	cachers := make([]Cacher, 0, len(sessions))
+	cachers, n := make([]Cacher, len(sessions)), 0
 	for _, sess := range sessions {
-		if c, ok := t.waitFor(now, message, sess, expiredBy); ok {
-			cachers = append(cachers, c)
+		if t.waitFor(now, message, sess, expiredBy, &cachers[n]) {
+			n++
 		}
 	}
-	return cachers
+	return cachers[:n]
 }
 
-// waitFor returns when the session's cached copy is certain to have expired. If that
-// time has passed the write need not wait: it notes that the session has missed it, and reports false.
-func (t *Table) waitFor(now clock.Instant, message *pb.Invalidation, sess *state.Session, expiredBy clock.Instant) (Cacher, bool) {
+// waitFor gives a session a place, with the time at which its cached copy is certain to have expired. If that time has
+// passed the write need not wait: it notes that the session has missed it, and reports false.
+//
+// It is all one hold of the lock. A renewal in between would extend the cache without carrying the invalidation (C5).
+func (t *Table) waitFor(now clock.Instant, message *pb.Invalidation, sess *state.Session, expiredBy clock.Instant, place *Cacher) bool {
+	lease := t.Of(sess)
+	lease.Lock()
+	defer lease.Unlock()
 	until := min(t.CacheUntil(sess), expiredBy)
 	if now >= until {
-		t.Of(sess).noteMissed(sess, message.Id) // mutant:C6-waitFor
+		lease.noteMissed(sess, message.Id) // mutant:C6-waitFor
+		return false
 	}
-	return Cacher{sess, until}, now < until
+	place.Session = sess
+	place.until.Store(int64(until))
+	lease.pendingAcks = append(lease.pendingAcks, pendingAck{place, message, message.Id})
+	return true
 }
 
-// Register tells each cacher's lease of its place in a list, which must then not move.
-func (t *Table) Register(list *CacherList) {
-	for i, c := range list.Cachers {
-		lease := t.Of(c.Session)
-		lease.pendingAcks = append(lease.pendingAcks, pendingAck{list, i, list.Message.Id})
-	}
-}
-
-// DropDone cuts from the end of a list the cachers that have acknowledged, or whose copies have expired.
+// DropDone cuts from the end of a list the cachers that have acknowledged, or whose copies have expired. Shards may be running.
 func (t *Table) DropDone(now clock.Instant, list *CacherList) {
-	for len(list.Cachers) > 0 && now >= list.Cachers[len(list.Cachers)-1].Until {
-		if c := list.Cachers[len(list.Cachers)-1]; c.Until != 0 {
-			t.Of(c.Session).noteMissed(c.Session, list.Message.Id) // mutant:C6-advance
+	for len(list.Cachers) > 0 {
+		c := &list.Cachers[len(list.Cachers)-1]
+		switch until := c.Until(); {
+		case now < until:
+			return
+		case until != 0:
+			t.giveUpOn(c, list.Message.Id)
 		}
 		list.Cachers = list.Cachers[:len(list.Cachers)-1]
+	}
+}
+
+func (t *Table) giveUpOn(c *Cacher, id uint64) {
+	lease := t.Of(c.Session)
+	lease.Lock()
+	defer lease.Unlock()
+	if c.until.Swap(0) != 0 {
+		lease.noteMissed(c.Session, id) // mutant:C6-advance
 	}
 }

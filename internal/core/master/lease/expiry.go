@@ -170,6 +170,9 @@ func (t *Table) GraceStatus(now clock.Instant) string {
 
 // ExpiresAt returns the earliest at which a session may be expired, as far as is known, and whether it is in a grace period.
 func (t *Table) ExpiresAt(now clock.Instant, sess *state.Session) (at clock.Instant, inGrace bool) {
-	d := t.expiry.deadlines(now, sess, t.Of(sess))
+	lease := t.Of(sess)
+	lease.Lock()
+	defer lease.Unlock()
+	d := t.expiry.deadlines(now, sess, lease)
 	return d.expire, d.inGrace(now)
 }

@@ -144,6 +144,15 @@ func (t *Table) Receive(now clock.Instant, l *link.Link, up *pb.Uplink) *Streak 
 	return streaks.with(now, l.ProxyID)
 }
 
+// Unbroken returns what Receive would for a batch that has only KeepAlives and calls, if it would
+// change nothing and the proxy is answering. Otherwise it returns nil. Shards may call it.
+func (t *Table) Unbroken(now clock.Instant, l *link.Link) *Streak {
+	if !l.Renews {
+		return nil
+	}
+	return t.expiry.streaks.unbroken(now, l.ProxyID)
+}
+
 // inheritedHeardAt returns the time by which every inherited streak had last been heard.
 func (t *streakTable) inheritedHeardAt() clock.Instant {
 	at := clock.Never

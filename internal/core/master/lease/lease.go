@@ -1,7 +1,7 @@
 // Package lease has what a master has promised each session, and what each still owes it.
 //
 // Shards may call Table.Of, and with a Record's lock its methods, Table.Renew and Ledger.Unacknowledged.
-// All that changes the Table is for the coordinator, while no shard is running.
+// All that changes the Table is for the coordinator, while no shard is running, unless it says otherwise.
 package lease
 
 import (
@@ -86,7 +86,7 @@ type Record struct {
 	Expiring bool // it will be renewed no more (L4)
 	listed   bool // a handover gave the end of its lease, so sessionUntil covers earlier masters' too
 
-	// The lock guards the rest while shards run. Two want it only as a session moves between proxies.
+	// The lock guards the rest while shards run. The coordinator takes it too, for an invalidation.
 	sync.Mutex
 	sessionUntil clock.Instant
 	cacheUntil   clock.Instant    // zero until this master renews it
@@ -117,12 +117,15 @@ func (l *Record) NoteKeepAlive(by *link.Link, stamp int64) {
 	}
 }
 
-// IsRoute reports whether a session was last heard by a link.
-func (t *Table) IsRoute(sess *state.Session, by *link.Link) bool {
+// RouteOf returns the open link by which a session was last heard, or nil. Shards may be running.
+func (t *Table) RouteOf(sess *state.Session) *link.Link {
 	l := t.Of(sess)
 	l.Lock()
 	defer l.Unlock()
-	return l.Reachable() && l.Route == by
+	if !l.Reachable() {
+		return nil
+	}
+	return l.Route
 }
 
 // NoteCall takes the link by which a call has come for a session's route, if there is no better. That is of use only
@@ -172,8 +175,12 @@ func NewTable(now clock.Instant, st *state.State, want *pb.Leases, bounds Bounds
 // Of returns what this master knows of a session.
 func (t *Table) Of(sess *state.Session) *Record { return t.leases.at(sess.Slot) }
 
-// MakeRoom lets shards call Of for the sessions that are open now.
-func (t *Table) MakeRoom() { t.leases.makeRoom(len(t.state.Sessions.Slots())) }
+// MakeRoom lets shards call Of and Locate for the sessions that are open now.
+func (t *Table) MakeRoom() {
+	slots := max(len(t.state.Sessions.Slots()), 1)
+	t.leases.makeRoom(slots)
+	t.locations.makeRoom(slots)
+}
 
 // Lengths returns those that a session is granted unless it has chosen any.
 func (t *Table) Lengths() *pb.Leases { return t.granted }

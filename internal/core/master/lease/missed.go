@@ -80,11 +80,8 @@ func (l *Record) settleMissed(first, last uint64) {
 	}
 }
 
-// messages returns the invalidations, and reports whether all are still known. The receiver may be nil.
+// messages returns the invalidations, and reports whether all are still known.
 func (m *missedInvalidations) messages(recent *recentInvalidations) (messages []*pb.Invalidation, complete bool) {
-	if m == nil {
-		return nil, true
-	}
 	for _, id := range m.ids {
 		message := recent.find(id)
 		if message == nil {

@@ -40,8 +40,10 @@ const (
 // A Ledger numbers a master's invalidations, and says which of them a renewal must carry.
 type Ledger struct {
 	epoch  uint64
-	lastID uint64 // of the newest invalidation
 	naming namingBudget
+
+	mu     sync.Mutex // for renewals read these while the coordinator begins an invalidation
+	lastID uint64     // of the newest invalidation
 	recent recentInvalidations
 }
 
@@ -50,8 +52,10 @@ func NewLedger(epoch uint64) *Ledger {
 	return &Ledger{epoch: epoch, naming: namingBudget{pool: share.NewPool(namedPoolBytes)}}
 }
 
-// NewMessage begins the next invalidation.
+// NewMessage begins the next invalidation. Its name must be out of caches already, since a summary may stand for it at once.
 func (lg *Ledger) NewMessage(name string) *pb.Invalidation {
+	lg.mu.Lock()
+	defer lg.mu.Unlock()
 	lg.lastID++
 	message := &pb.Invalidation{Epoch: lg.epoch, Id: lg.lastID, Name: name, All: state.IsRevocation(name)}
 	message.Checksum = message.ComputeChecksum()
@@ -97,12 +101,12 @@ func (lg *Ledger) Unacknowledged(now clock.Instant, sess *state.Session, lease *
 		return lg.Summary()
 	}
 	lease.pendingAcks = slices.DeleteFunc(lease.pendingAcks, pendingAck.settled)
-	named, complete := lease.missed.messages(&lg.recent)
+	named, complete := lg.missedBy(lease)
 	if !complete {
 		return lg.Summary()
 	}
 	for _, a := range lease.pendingAcks {
-		named = append(named, a.invalidation.Message)
+		named = append(named, a.message)
 	}
 	size := 0
 	for _, message := range named {
@@ -114,8 +118,19 @@ func (lg *Ledger) Unacknowledged(now clock.Instant, sess *state.Session, lease *
 	return named
 }
 
+func (lg *Ledger) missedBy(lease *Record) (messages []*pb.Invalidation, complete bool) {
+	if lease.missed == nil {
+		return nil, true
+	}
+	lg.mu.Lock()
+	defer lg.mu.Unlock()
+	return lease.missed.messages(&lg.recent)
+}
+
 // Summary stands for all the invalidations that have begun.
 func (lg *Ledger) Summary() []*pb.Invalidation {
+	lg.mu.Lock()
+	defer lg.mu.Unlock()
 	return []*pb.Invalidation{{Epoch: lg.epoch, Id: summaryBit | lg.lastID, All: true}} // mutant:C5-summary
 }
 

@@ -3,6 +3,7 @@ package link
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -18,7 +19,7 @@ const (
 // An ID names one connection from a proxy. It is never used again.
 type ID uint64
 
-// A Link is one connection from a proxy. Its shard reads it, so it changes only in a meeting.
+// A Link is one connection from a proxy. Its shard reads it, so it changes only while the shards are stopped.
 type Link struct {
 	id         ID
 	Shard      int    // that serves it
@@ -30,6 +31,9 @@ type Link struct {
 	Successor *Link
 	// UnusedSince is when it came, until its proxy first sends the master something by it.
 	UnusedSince clock.Instant
+
+	// Referred counts its batches that the shard has passed to the coordinator, and has yet to get back.
+	Referred int
 
 	// The coordinator and the shard each have their own.
 	*Queue
@@ -72,6 +76,8 @@ type Table struct {
 	Open   []*Link // oldest first
 	Shards int     // among which they are divided; zero is one
 
+	byID atomic.Pointer[map[ID]*Link] // the open ones; never changed in place
+
 	offers []*pb.Fanout // for every link
 }
 
@@ -83,15 +89,22 @@ func (t *Table) Add(id ID) *Link {
 	}
 	l := &Link{id: id, Shard: slices.Index(links, slices.Min(links)), Queue: &Queue{}, OfShard: &Queue{}}
 	t.Open = append(t.Open, l)
+	t.index()
 	return l
 }
 
-// Find returns an open link, or nil.
-func (t *Table) Find(id ID) *Link {
+func (t *Table) index() {
+	byID := make(map[ID]*Link, len(t.Open))
 	for _, l := range t.Open {
-		if l.id == id {
-			return l
-		}
+		byID[l.id] = l
+	}
+	t.byID.Store(&byID)
+}
+
+// Find returns an open link, or nil. Any goroutine may call it, and read the link's Shard.
+func (t *Table) Find(id ID) *Link {
+	if byID := t.byID.Load(); byID != nil {
+		return (*byID)[id]
 	}
 	return nil
 }
@@ -103,6 +116,7 @@ func (t *Table) Remove(id ID) {
 		*l.Queue = Queue{}
 		*l.OfShard = Queue{}
 		t.Open = slices.DeleteFunc(t.Open, func(l *Link) bool { return l.Closed })
+		t.index()
 	}
 }
 
@@ -135,10 +149,9 @@ type Turn struct {
 	Shared          bool // several principals are calling (B3)
 	// A proxy may send as many more batches of each kind as were taken from it, if there is room for that kind.
 	RoomForReads, RoomForCalls bool
-	WithShards                 bool // they stand still, so their queues are flushed too
 }
 
-// Flush hands over what is queued. The coordinator's goes first, so that no renewal overtakes a wide invalidation (C10).
+// Flush hands over what the coordinator has queued.
 func (t *Table) Flush(turn Turn, send func(to ID, batch *pb.Downlink)) {
 	offers := slices.Clip(t.offers)
 	t.offers = nil
@@ -151,16 +164,22 @@ func (t *Table) Flush(turn Turn, send func(to ID, batch *pb.Downlink)) {
 		}
 		l.flush(l.id, &turn, send)
 	}
-	if !turn.WithShards {
-		return
-	}
+}
+
+// FlushShard hands over what a shard has queued, and reports whether it still owes some proxy credit.
+func (t *Table) FlushShard(shard int, turn Turn, send func(to ID, batch *pb.Downlink)) (owesCredit bool) {
 	for _, l := range t.Open {
+		if l.Shard != shard {
+			continue
+		}
 		q := l.OfShard
 		if q.Taken > 0 && turn.RoomForReads {
 			q.batch(true).Taken, q.Taken = q.Taken, 0
 		}
 		q.flush(l.id, &turn, send)
+		owesCredit = owesCredit || q.Taken > 0
 	}
+	return owesCredit
 }
 
 func (q *Queue) flush(to ID, turn *Turn, send func(to ID, batch *pb.Downlink)) {

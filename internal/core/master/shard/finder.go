@@ -16,13 +16,13 @@ type pendingNames interface {
 
 // A Finder works out what a session may be told of a name. It writes only to itself, so each shard has one.
 type Finder struct {
-	state    *state.State
+	state    *state.View
 	pending  pendingNames
 	prefetch state.Prefetcher
 }
 
 // NewFinder returns a finder that reads the state and the pending names.
-func NewFinder(st *state.State, pending pendingNames) Finder {
+func NewFinder(st *state.View, pending pendingNames) Finder {
 	return Finder{state: st, pending: pending}
 }
 

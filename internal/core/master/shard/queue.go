@@ -29,36 +29,40 @@ type Batch struct {
 	EarnsCredit bool // the proxy may send another batch of reads once this is taken
 }
 
-// A fifo is a queue that uses its room again.
-type fifo[T any] struct {
+// A Queue is first in, first out, and uses its room again.
+type Queue[T any] struct {
 	items []T
 	taken int
 }
 
-func (q *fifo[T]) len() int    { return len(q.items) - q.taken }
-func (q *fifo[T]) first() *T   { return &q.items[q.taken] }
-func (q *fifo[T]) push(item T) { q.items = append(q.items, item) }
+// Len returns how many items it has.
+func (q *Queue[T]) Len() int { return len(q.items) - q.taken }
 
-// peek returns up to n of the first items, which are good until the next push or drop.
-func (q *fifo[T]) peek(n int) []T { return q.items[q.taken:][:min(n, q.len())] }
+// Push adds an item.
+func (q *Queue[T]) Push(item T) { q.items = append(q.items, item) }
 
-func (q *fifo[T]) drop(n int) {
+// Peek returns up to n of the first items, which are good until the next Push or Drop.
+func (q *Queue[T]) Peek(n int) []T { return q.items[q.taken:][:min(n, q.Len())] }
+
+// Drop removes the first n.
+func (q *Queue[T]) Drop(n int) {
 	q.taken += n
-	if q.taken >= q.len() {
+	if q.taken >= q.Len() {
 		q.items = slices.Delete(q.items, 0, q.taken)
 		q.taken = 0
 	}
 }
 
-func (q *fifo[T]) pop() T {
-	item := *q.first()
-	q.drop(1)
+// Pop removes the first, and returns it.
+func (q *Queue[T]) Pop() T {
+	item := q.items[q.taken]
+	q.Drop(1)
 	return item
 }
 
 // A batchQueue has batches that a shard has yet to unpack.
 type batchQueue struct {
-	batches fifo[sizedBatch]
+	batches Queue[sizedBatch]
 	size    int // the sum of theirs
 }
 
@@ -67,14 +71,17 @@ type sizedBatch struct {
 	size int
 }
 
+// SizeOf returns for how many requests a batch of so many counts, since even an empty one takes memory.
+func SizeOf(requests int) int { return max(requests, 16) }
+
 func (q *batchQueue) push(b Batch, requests int) {
-	size := max(requests, minBatchSize)
-	q.batches.push(sizedBatch{b, size})
+	size := SizeOf(requests)
+	q.batches.Push(sizedBatch{b, size})
 	q.size += size
 }
 
 func (q *batchQueue) pop() Batch {
-	b := q.batches.pop()
+	b := q.batches.Pop()
 	q.size -= b.size
 	return b.Batch
 }

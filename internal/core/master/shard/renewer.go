@@ -37,29 +37,30 @@ type Renewer struct {
 }
 
 // unpackLeases puts a batch's acknowledgements first, so that renewals need not repeat their invalidations.
-func (s *shard) unpackLeases(b Batch) {
+func (s *Shard) unpackLeases(b Batch) {
 	for _, acks := range b.Acks {
 		if acks.Ack.GetEpoch() != s.renewer.Epoch { // mutant:C7-acknowledge
 			continue // C7
 		}
 		for _, token := range acks.Sessions {
-			s.leases.push(leaseRequest{Sender: Sender{Token: token}, batch: &b, isAck: true, id: acks.Ack.GetId()})
+			s.leases.Push(leaseRequest{Sender: Sender{Token: token}, batch: &b, isAck: true, id: acks.Ack.GetId()})
 		}
 	}
 	for i, token := range b.Tokens {
-		s.leases.push(leaseRequest{Sender: Sender{Token: token}, batch: &b, stamp: b.Stamps[i]})
+		s.leases.Push(leaseRequest{Sender: Sender{Token: token}, batch: &b, stamp: b.Stamps[i]})
 	}
 }
 
-func (s *shard) stepLeases(now clock.Instant) {
-	for s.leases.len() < leasesPerStep && s.leaseBatches.size > 0 {
+// StepLeases takes a few acknowledgements and KeepAlives.
+func (s *Shard) StepLeases(now clock.Instant) {
+	for s.leases.Len() < leasesPerStep && s.leaseBatches.size > 0 {
 		s.unpackLeases(s.leaseBatches.pop())
 	}
-	requests := s.leases.peek(leasesPerStep)
+	requests := s.leases.Peek(leasesPerStep)
 	for i := range requests {
 		s.lookups.Sessions(requests[i].Token)
 	}
-	s.lookups.Prefetch(&s.state.View)
+	s.lookups.Prefetch(s.state)
 	for i := range requests {
 		r := &requests[i]
 		if s.identify(&r.Sender, r.batch.From); r.Session != nil {
@@ -69,10 +70,10 @@ func (s *shard) stepLeases(now clock.Instant) {
 	for i := range requests {
 		s.answerLease(now, &requests[i])
 	}
-	s.leases.drop(len(requests))
+	s.leases.Drop(len(requests))
 }
 
-func (s *shard) answerLease(now clock.Instant, r *leaseRequest) {
+func (s *Shard) answerLease(now clock.Instant, r *leaseRequest) {
 	if r.Session == nil {
 		if !r.isAck && !r.Refused {
 			out := r.batch.From.OfShard.UrgentBatch()
@@ -91,7 +92,7 @@ func (s *shard) answerLease(now clock.Instant, r *leaseRequest) {
 }
 
 // renew renews a session, whatever it owes, unless the cell has decided to end it (L4).
-func (s *shard) renew(now clock.Instant, k *leaseRequest, record *lease.Record) {
+func (s *Shard) renew(now clock.Instant, k *leaseRequest, record *lease.Record) {
 	rn, sess, b := &s.renewer, k.Session, k.batch
 	record.NoteKeepAlive(b.From, k.stamp)
 	if record.Expiring || sess.Evicted || sess.Ending() { // mutant:L4-keepAlive

@@ -11,7 +11,7 @@ func (fd *Finder) Revalidate(sess *state.Session, entries []*pb.Revalidate_Entry
 	for _, e := range entries {
 		fd.prefetch.Names(e.Name)
 	}
-	fd.prefetch.Prefetch(&fd.state.View)
+	fd.prefetch.Prefetch(fd.state)
 	good := make([]bool, len(entries))
 	for i, e := range entries {
 		found := fd.state.Lookup(e.Name)

@@ -1,5 +1,5 @@
-// Package shard takes acknowledgements, renews leases and has reads answered, on many cores. It knows
-// nothing of changes or the log. master/meeting.go says how it runs beside the coordinator.
+// Package shard takes acknowledgements, renews leases and has reads answered, for some of a master's links.
+// It knows nothing of changes or the log. master/workers.go says how shards run beside the coordinator.
 package shard
 
 import (
@@ -22,30 +22,71 @@ type Reader interface {
 	Answer(now clock.Instant, q *Query)
 	// BeginTurn looks again at the calls that wait for their turn, or for news.
 	BeginTurn(now clock.Instant)
-	// Prefetch asks for what Answer will need of a name, beside the state: see package prefetch.
-	Prefetch(name string)
 }
 
-// A shard serves some of the links, each in the order in which its batches came.
-type shard struct {
-	state   *state.State
+// A Shard serves some of the links, each in the order in which its batches came. One goroutine at a time may use it.
+type Shard struct {
+	state   *state.View
 	renewer Renewer
 	reader  Reader
 	lookups state.Prefetcher
 	checks  []*pb.Sequencer // kept only for its memory
 
-	// The coordinator adds to these.
 	leaseBatches, callBatches batchQueue
-	resumed                   fifo[[]Read]
+	resumed                   Queue[[]Read]
 	isTurnDue                 bool
 
-	// They are unpacked into these, a step's worth at a time.
-	leases  fifo[leaseRequest]
-	queries fifo[Query]
+	// Those are unpacked into these, a step's worth at a time.
+	leases  Queue[leaseRequest]
+	queries Queue[Query]
 
-	// The coordinator takes these.
+	// See TakeResults.
 	acknowledged []uint64 // the invalidations in which a cacher has been settled
 	renewals     uint64
+}
+
+// New returns a shard with nothing to do.
+func New(st *state.View, rn Renewer, reader Reader) *Shard {
+	return &Shard{state: st, renewer: rn, reader: reader}
+}
+
+// Add takes a batch.
+func (s *Shard) Add(b Batch) {
+	if n := len(b.Acks) + len(b.Tokens); n > 0 {
+		s.leaseBatches.push(b, n)
+	}
+	if len(b.Calls) > 0 || b.EarnsCredit {
+		s.callBatches.push(b, len(b.Calls))
+	}
+}
+
+// Resume has reads that were parked looked at again. It keeps the slice.
+func (s *Shard) Resume(reads []Read) { s.resumed.Push(reads) }
+
+// BeginTurn has the next step of queries call the reader's BeginTurn.
+func (s *Shard) BeginTurn() { s.isTurnDue = true }
+
+// Waiting returns how many requests of each kind it has yet to unpack.
+func (s *Shard) Waiting() (leases, calls int) { return s.leaseBatches.size, s.callBatches.size }
+
+// HeardUntil returns a time before which every KeepAlive that it was given has been answered.
+func (s *Shard) HeardUntil(now clock.Instant) clock.Instant {
+	for _, r := range s.leases.Peek(s.leases.Len()) {
+		now = min(now, r.batch.ArrivedAt)
+	}
+	waiting := s.leaseBatches.batches.Peek(s.leaseBatches.batches.Len())
+	for i := range waiting {
+		now = min(now, waiting[i].ArrivedAt)
+	}
+	return now
+}
+
+// TakeResults adds the ids of the invalidations that may have ended, and returns how many sessions have been renewed.
+func (s *Shard) TakeResults(acknowledged []uint64) (_ []uint64, renewals uint64) {
+	acknowledged, renewals = append(acknowledged, s.acknowledged...), s.renewals
+	s.acknowledged = s.acknowledged[:0]
+	s.renewals = 0
+	return acknowledged, renewals
 }
 
 // A Sender is the session in whose name something has come.
@@ -55,28 +96,16 @@ type Sender struct {
 	Refused bool           // it is an administrator's, and came by a proxy that may carry none (revocation)
 }
 
-func (s *shard) hasWork() bool { return s.hasLeaseWork() || s.hasQueries() || s.isTurnDue }
+// HasLeases reports whether StepLeases has anything to do.
+func (s *Shard) HasLeases() bool { return s.leases.Len()+s.leaseBatches.size > 0 }
 
-func (s *shard) hasLeaseWork() bool { return s.leases.len()+s.leaseBatches.size > 0 }
-func (s *shard) hasQueries() bool   { return s.queries.len()+s.resumed.len()+s.callBatches.size > 0 }
-
-// step does a little of its work. Leases go before all else (L5).
-func (s *shard) step(now clock.Instant) {
-	if s.hasLeaseWork() {
-		s.stepLeases(now)
-		return
-	}
-	if s.isTurnDue {
-		s.isTurnDue = false
-		s.reader.BeginTurn(now)
-	}
-	if s.hasQueries() {
-		s.stepQueries(now)
-	}
+// HasQueries reports whether StepQueries has.
+func (s *Shard) HasQueries() bool {
+	return s.isTurnDue || s.queries.Len()+s.resumed.Len()+s.callBatches.size > 0
 }
 
 // identify finds a sender's session.
-func (s *shard) identify(from *Sender, by *link.Link) {
+func (s *Shard) identify(from *Sender, by *link.Link) {
 	from.Session = s.state.Session(from.Token)
 	if by.Standalone && from.Session != nil && from.Session.Admin() { // mutant:revocation-identify
 		from.Session = nil
@@ -86,15 +115,15 @@ func (s *shard) identify(from *Sender, by *link.Link) {
 
 // unpackQueries takes reads that were parked and new calls in turn. While many of the former wait,
 // it takes no new calls: those would only be parked behind them.
-func (s *shard) unpackQueries() {
-	for s.queries.len() < queriesPerStep && s.resumed.len()+s.callBatches.size > 0 {
-		for n := 0; n < queriesPerStep && s.resumed.len() > 0; {
-			for _, r := range s.resumed.pop() {
-				s.queries.push(Query{Sender: Sender{Token: r.Session}, Read: r})
+func (s *Shard) unpackQueries() {
+	for s.queries.Len() < queriesPerStep && s.resumed.Len()+s.callBatches.size > 0 {
+		for n := 0; n < queriesPerStep && s.resumed.Len() > 0; {
+			for _, r := range s.resumed.Pop() {
+				s.queries.Push(Query{Sender: Sender{Token: r.Session}, Read: r})
 				n++
 			}
 		}
-		if s.callBatches.size == 0 || s.resumed.len() > queriesPerStep {
+		if s.callBatches.size == 0 || s.resumed.Len() > queriesPerStep {
 			continue
 		}
 		b := s.callBatches.pop()
@@ -102,7 +131,7 @@ func (s *shard) unpackQueries() {
 			continue
 		}
 		for _, call := range b.Calls {
-			s.queries.push(Query{Call: call, Read: Read{Caller: link.Caller{Link: b.From}}})
+			s.queries.Push(Query{Call: call, Read: Read{Caller: link.Caller{Link: b.From}}})
 		}
 		if b.EarnsCredit {
 			b.From.OfShard.Taken++
@@ -110,9 +139,14 @@ func (s *shard) unpackQueries() {
 	}
 }
 
-func (s *shard) stepQueries(now clock.Instant) {
+// StepQueries answers a few queries.
+func (s *Shard) StepQueries(now clock.Instant) {
+	if s.isTurnDue {
+		s.isTurnDue = false
+		s.reader.BeginTurn(now)
+	}
 	s.unpackQueries()
-	queries := s.queries.peek(queriesPerStep)
+	queries := s.queries.Peek(queriesPerStep)
 	openCalls(queries)
 	s.prefetchQueries(queries)
 	for i := range queries {
@@ -120,7 +154,7 @@ func (s *shard) stepQueries(now clock.Instant) {
 		s.identify(&q.Sender, q.Read.Caller.Link)
 		s.reader.Answer(now, q)
 	}
-	s.queries.drop(len(queries))
+	s.queries.Drop(len(queries))
 }
 
 // openCalls completes the queries that have just come. Another core has decoded them, so it takes a pass for each level.
@@ -143,7 +177,7 @@ func openCalls(queries []Query) {
 	}
 }
 
-func (s *shard) prefetchQueries(queries []Query) {
+func (s *Shard) prefetchQueries(queries []Query) {
 	for i := range queries {
 		q := &queries[i]
 		s.lookups.Sessions(q.Token)
@@ -154,12 +188,7 @@ func (s *shard) prefetchQueries(queries []Query) {
 			s.lookups.Names(q.Read.Name)
 		}
 	}
-	s.lookups.Prefetch(&s.state.View)
-	for i := range queries {
-		if q := &queries[i]; q.Read.Read != nil && !q.IsNewInterest() {
-			s.reader.Prefetch(q.Read.Name)
-		}
-	}
+	s.lookups.Prefetch(s.state)
 	s.state.Locks.PrefetchChecks(s.checks)
 	clear(s.checks)
 	s.checks = s.checks[:0]

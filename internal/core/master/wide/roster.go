@@ -55,25 +55,32 @@ func allows(declared *pb.ProxyRoster, id uint64) bool {
 // Admit takes each batch from a proxy, and reports whether it may be served. If not, the
 // caller must log the roster, unless that is nil, and ask again after each call of Committed.
 func (t *Table) Admit(now clock.Instant, up *pb.Uplink) (admitted bool, declare *pb.ProxyRoster) {
-	if up.KeepAlives == nil && !slices.ContainsFunc(up.Calls, mayFillCache) { // mutant:F6-Admit
+	if !UsesCaches(up) || t.Allows(now, up.Tracker) {
 		return true, nil
 	}
-	r := &t.roster
-	i := slices.IndexFunc(r.proxies, func(p proxy) bool { return p.id == up.Tracker })
-	if i < 0 {
-		i = len(r.proxies)
-		r.proxies = append(r.proxies, proxy{id: up.Tracker})
-	}
-	r.proxies[i].until = max(r.proxies[i].until, now.Add(t.lease()))
-
-	forbids := func(declared *pb.ProxyRoster) bool { return !allows(declared, up.Tracker) }
-	if !slices.ContainsFunc(r.declared, forbids) { // mutant:F6-Admit-2
-		return true, nil
-	}
-	if forbids(r.declared[len(r.declared)-1]) {
+	if r := &t.roster; !allows(r.declared[len(r.declared)-1], up.Tracker) {
 		return false, t.declare(now)
 	}
 	return false, nil
+}
+
+// UsesCaches reports whether a batch needs its proxy to be in the roster.
+func UsesCaches(up *pb.Uplink) bool {
+	return up.KeepAlives != nil || slices.ContainsFunc(up.Calls, mayFillCache) // mutant:F6-Admit
+}
+
+// Allows notes that a proxy has sent such a batch, and reports whether that may be served.
+func (t *Table) Allows(now clock.Instant, id uint64) bool {
+	r := &t.roster
+	i := slices.IndexFunc(r.proxies, func(p proxy) bool { return p.id == id })
+	if i < 0 {
+		i = len(r.proxies)
+		r.proxies = append(r.proxies, proxy{id: id})
+	}
+	r.proxies[i].until = max(r.proxies[i].until, now.Add(t.lease()))
+
+	forbids := func(declared *pb.ProxyRoster) bool { return !allows(declared, id) }
+	return !slices.ContainsFunc(r.declared, forbids) // mutant:F6-Admit-2
 }
 
 func mayFillCache(call *pb.Call) bool {

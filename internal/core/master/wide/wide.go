@@ -80,7 +80,7 @@ func New(last *pb.ProxyRoster, inheritedUntil clock.Instant, lease func() time.D
 // Identify takes each batch from a proxy, before anything else does. On a new link it sends what the proxy lacks, or has yet
 // to acknowledge. One that has ended counts too, or a late renewal would let a client keep the copy that it was for (C6).
 func (t *Table) Identify(l Link, up *pb.Uplink) {
-	if up.Tracker == 0 || t.links[l] != 0 {
+	if t.HasIdentified(l, up) {
 		return
 	}
 	t.links[l] = up.Tracker
@@ -96,6 +96,9 @@ func (t *Table) Identify(l Link, up *pb.Uplink) {
 		}
 	}
 }
+
+// HasIdentified reports whether Identify would do nothing.
+func (t *Table) HasIdentified(l Link, up *pb.Uplink) bool { return up.Tracker == 0 || t.links[l] != 0 }
 
 // LinkDown forgets a link. Its proxy is still waited for.
 func (t *Table) LinkDown(l Link) {

@@ -1,0 +1,279 @@
+package master
+
+// The work of each request is done by the shard that serves its link. A shard is given batches straight from the
+// proxies, renews leases, answers reads, admits changes, and hands its answers straight to the outbox:
+//
+//	links ─▶ inbox ─▶ shard ×N ─▶ Answers ─▶ outbox
+//	           ▲        │ results: admitted changes, acknowledgements, new interests
+//	           │        ▼
+//	           └── coordinator: invalidates, orders and finishes changes
+//
+// Shards only read the state. They share a few tables with each other and with the coordinator, each behind locks that
+// are held only briefly: the pending names (pending.go), each session's lease, and admission. Whatever else they
+// read changes only while they are stopped, which they are for an install, for a Tick, and for what seldom happens.
+//
+// While they have little to do the coordinator takes their steps itself, since to wake a thread costs as
+// much as a hundred KeepAlives. That is the only difference between a small cell and a large one, and can cost only time.
+// journal/stages.md has the measurements.
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sync/atomic"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/master/shard"
+)
+
+const (
+	// wakeGap is how long batches gather for a thread that has finished. That saves wakings, and their cache misses overlap.
+	wakeGap = maxGap / 2
+	// maxOwnSteps bounds those that the coordinator takes for a shard before it attends to the log.
+	maxOwnSteps = 32
+
+	// Load is counted in KeepAlives. So many of those take as long as one call.
+	callLoad = 8
+	// defaultLightLoad takes about a quarter of the time between two ticks.
+	defaultLightLoad = 2500
+	// NeverLight, as a LightLoad, has the Runner take every step that it can.
+	NeverLight = -1
+)
+
+// A Runner lends threads to the shards. Only the coordinator calls Start and Stop.
+type Runner interface {
+	// Start has step called for each of the shards, again and again until it reports that there is no more.
+	// Different shards may be stepped at once. It may be called again before Stop, even for a shard that has yet to finish.
+	Start(shards []int, step func(shard int) (more bool))
+	// Stop ends that, whether or not there is more, and returns once no step is under way.
+	Stop()
+	// Notify is called within a step, and must not wait. It says that there are Answers to take, or results to Collect.
+	Notify(hasAnswers, hasResults bool)
+}
+
+// Shards says how a master divides its work. The zero value is one shard, whose steps the coordinator takes.
+type Shards struct {
+	Count  int
+	Runner Runner
+	// LightLoad is below what load the Runner is not used. It is zero, unless a test has too little for the default.
+	LightLoad int
+}
+
+// A workerSet runs the shards.
+type workerSet struct {
+	all    []*worker
+	runner Runner
+
+	// Shards read these as they run.
+	now          atomic.Int64 // the coordinator's
+	sentBefore   atomic.Int64 // see Sent
+	roomForReads atomic.Bool
+
+	load      atomic.Int64 // since the last Tick
+	lastLoad  int          // in the tick before
+	lightLoad int
+	isBehind  bool // a stop has found work undone
+
+	isRunning bool
+	ranAside  bool          // since the coordinator last took their inboxes, so their answers may be to later requests
+	mustFlush bool          // they may not run until the coordinator's links are flushed (C10)
+	wokenAt   clock.Instant // when their threads last were
+	first     int           // the shard that goes first. Each does in turn, for they share budgets
+	busy      []int         // kept only for its memory
+}
+
+// HasLightLoad reports whether the shards have lately had little to do.
+func (m *Master) HasLightLoad() bool {
+	set := &m.workers
+	return max(int(set.load.Load()), set.lastLoad) < set.lightLoad && !set.isBehind
+}
+
+// takesShardsSteps reports whether the coordinator should do so itself.
+func (m *Master) takesShardsSteps() bool { return m.workers.runner == nil || m.HasLightLoad() }
+
+func (set *workerSet) configure(cfg Shards) {
+	set.lightLoad = cmp.Or(cfg.LightLoad, defaultLightLoad)
+	if cfg.Count > 1 {
+		set.runner = cfg.Runner
+	}
+}
+
+// tick begins the next period in which work is counted.
+func (set *workerSet) tick() { set.lastLoad = int(set.load.Swap(0)) }
+
+// stop returns once the shards stand still. They keep the work that is left.
+func (set *workerSet) stop() {
+	if set.isRunning {
+		set.runner.Stop()
+		set.isRunning = false
+		set.isBehind = slices.ContainsFunc(set.all, (*worker).isBehind)
+	}
+}
+
+// stopUntilFlushed is stop for a caller that may queue something which no later renewal may overtake.
+func (set *workerSet) stopUntilFlushed() {
+	set.stop()
+	set.mustFlush = true // mutant:C10-mustFlush
+}
+
+// those lists the shards of which something is so.
+func (set *workerSet) those(are func(*worker) bool) []int {
+	set.busy = set.busy[:0]
+	for i := range set.all {
+		if n := (set.first + i) % len(set.all); are(set.all[n]) {
+			set.busy = append(set.busy, n)
+		}
+	}
+	if len(set.busy) > 1 {
+		set.first = set.busy[1]
+	}
+	return set.busy
+}
+
+func (set *workerSet) stepAside(shard int) (more bool) {
+	return set.all[shard].stepAside(clock.Instant(set.now.Load()))
+}
+
+// StopShards has the shards stand still until StartShards. Call it before anything writes to the state.
+func (m *Master) StopShards() { m.workers.stop() }
+
+// AreShardsStopped reports whether they stand still.
+func (m *Master) AreShardsStopped() bool { return !m.workers.isRunning }
+
+// StartShards lets the shards run beside the caller, unless their load is light. Call it after each stop, and at the end of each turn.
+func (m *Master) StartShards() {
+	set := &m.workers
+	var busy []int
+	switch {
+	case set.mustFlush:
+		return
+	case set.isRunning && m.now < set.wokenAt.Add(wakeGap):
+		return
+	case set.isRunning:
+		busy = set.those((*worker).hasMail)
+	case m.takesShardsSteps():
+		return
+	default:
+		m.serveReferred()
+		m.sessions.MakeRoom()
+		busy = set.those((*worker).hasAnything)
+	}
+	if len(busy) == 0 || set.mustFlush {
+		return
+	}
+	set.now.Store(int64(m.now))
+	set.isRunning, set.ranAside, set.wokenAt = true, true, m.now
+	set.runner.Start(busy, set.stepAside)
+}
+
+// collectAt returns when Collect should next be called, unless something happens first.
+func (m *Master) collectAt() clock.Instant {
+	set := &m.workers
+	hasLeftovers := !set.isRunning && slices.ContainsFunc(set.all, (*worker).hasLeftovers)
+	if !hasLeftovers && !m.referred.isUrgent && !slices.ContainsFunc(set.all, (*worker).hasMail) {
+		return clock.Never
+	}
+	return set.wokenAt.Add(wakeGap)
+}
+
+// Collect takes in what has been delivered, and what the shards have left for the coordinator. It reports whether it left some.
+// Whatever Flush hands over from then on answers only requests that had come by now, or by a later Tick.
+func (m *Master) Collect(now clock.Instant) (more bool) {
+	m.now = max(m.now, now)
+	if m.takesShardsSteps() {
+		m.gather()
+		return m.runShards(maxOwnSteps)
+	}
+	m.takeResults()
+	if m.referred.isUrgent && now >= m.workers.wokenAt.Add(wakeGap) {
+		m.StopShards()
+		m.serveReferred()
+	}
+	return false
+}
+
+// gather stops the shards, and leaves nothing that has been delivered between them and the coordinator.
+func (m *Master) gather() {
+	m.StopShards()
+	m.workers.ranAside = false
+	for _, w := range m.workers.all {
+		w.takeInbox()
+		w.postResults()
+	}
+	m.takeResults()
+	m.serveReferred()
+}
+
+// runShardsIfLight spares their work the wait for a thread, if there is little of it.
+func (m *Master) runShardsIfLight() {
+	if m.takesShardsSteps() && !m.workers.ranAside {
+		m.runShards(math.MaxInt)
+	}
+}
+
+// runShards takes the steps of shards that have been gathered, up to about so many for each. It reports whether more are left.
+func (m *Master) runShards(steps int) (more bool) {
+	set := &m.workers
+	m.sessions.MakeRoom()
+	for busy := set.those((*worker).hasWork); len(busy) > 0; busy = set.those((*worker).hasWork) {
+		if more {
+			set.isBehind = true
+			return true
+		}
+		for _, shard := range busy {
+			w := set.all[shard]
+			for left := steps; left > 0 && w.hasWork(); left-- {
+				w.step(m.now)
+				if len(w.results.calls) > 0 { // while they are in the processor's caches
+					w.postResults()
+					m.takeResults()
+				}
+			}
+			more = more || w.hasWork()
+			w.postResults()
+		}
+		m.takeResults()
+	}
+	set.isBehind = false
+	return false
+}
+
+// resume has the shards look again at reads that were parked. They keep the slice.
+func (m *Master) resume(reads []shard.Read) {
+	m.workers.load.Add(int64(len(reads) * callLoad))
+	for len(reads) > 0 {
+		n := 1
+		for n < len(reads) && reads[n].Caller.Link.Shard == reads[0].Caller.Link.Shard {
+			n++
+		}
+		if w := m.workers.all[reads[0].Caller.Link.Shard]; m.AreShardsStopped() {
+			w.shard.Resume(reads[:n])
+		} else {
+			w.inbox.put(func(in *mail) { in.resumed = append(in.resumed, reads[:n]) })
+		}
+		reads = reads[n:]
+	}
+}
+
+// resumeAtOnce looks again at reads that were parked and cannot wait for their shards.
+func (m *Master) resumeAtOnce(reads []shard.Read) {
+	for _, r := range reads {
+		m.StopShards()
+		w := m.workers.all[r.Caller.Link.Shard]
+		w.reader.unpark(&r)
+		w.reader.read(m.now, r)
+		w.isUnflushed = true
+		w.postResults()
+	}
+}
+
+// emptied returns a slice with no elements, which keeps its room but nothing that it pointed to.
+func emptied[T any](s []T) []T { return slices.Delete(s, 0, len(s)) }
+
+// largeFromSessions is from when a master has no time to write to sockets itself, or to give each change an entry.
+const largeFromSessions = 50_000
+
+// IsLarge reports whether the master has so many sessions or so much load that work is worth passing to other threads, and has such threads.
+func (m *Master) IsLarge() bool {
+	return m.workers.runner != nil && (m.state.Sessions.Len() >= largeFromSessions || !m.takesShardsSteps())
+}

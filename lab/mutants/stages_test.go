@@ -1,0 +1,16 @@
+package mutants
+
+// The rules that let the master's stages run side by side.
+func init() {
+	const aside = "TestAnswersThatShardsMakeAsideWaitForTheSameEvidence"
+	table = append(table, []mutant{
+		{"L1", "a shard's answers rest on a poll that has begun", catcher{"node", aside}, edit("L1-takeAnswers", "c.nextPoll()", "c.nextPoll() - 1")},
+		{"V4", "a shard's answers wait for no sum", catcher{"node", aside}, skip("V4-takeAnswers")},
+		{"S5", "a shard hands over what it read from a damaged state", catcher{"master", "TestShardSaysNothingOnceTheStateIsDamaged"},
+			edit("S5-handOver", " && w.state.Damage() == nil", "")},
+		{"C10", "a wide invalidation begins while the shards run", catcher{"master", "TestNoRenewalOvertakesAWideInvalidation"}, skip("C10-stopShards")},
+		{"C10", "the shards go on before a wide invalidation is flushed", catcher{"master", "TestNoRenewalOvertakesAWideInvalidation"}, skip("C10-mustFlush")},
+		{"F6", "a shard serves a proxy that the roster has dropped", catcher{"master", "TestShardServesNoProxyThatTheRosterHasDropped"}, never("F6-vet")},
+		{"revocation", "a new master forgets which proxies stand alone", catcher{"node", "TestNewMasterKnowsWhichProxiesStandAlone"}, skip("revocation-becomeMaster")},
+	}...)
+}
