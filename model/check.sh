@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Checks the models: lease.pml, session.pml, timekeepers.pml, job.pml, cache.pml, wide.pml, notice.pml, stages.pml, rights.pml and zookeeper.pml with Spin, and identity/ and effects/ with their own checkers.
+# Checks the models: lease.pml, session.pml, timekeepers.pml, job.pml, cache.pml, wide.pml, notice.pml, stages.pml, shards.pml, rights.pml and zookeeper.pml with Spin, and identity/ and effects/ with their own checkers.
 #
 #   check.sh                 the quick, reach and broken runs of runs.txt
 #   check.sh TIER            the runs of one tier, such as deep
@@ -44,6 +44,7 @@ check_timekeepers() { check_with_spin "$@"; }
 check_notice() { check_with_spin "$@"; }
 check_rights() { check_with_spin "$@"; }
 check_job() { check_with_spin "$@"; }
+check_shards() { check_with_spin "$@"; }
 check_zookeeper() { check_with_spin "$@"; }
 # Breadth first, because its states are all within a few dozen steps, but a depth-first search goes millions deep.
 check_cache() { order=-DBFS check_with_spin "$@"; }

@@ -1,5 +1,5 @@
 /*
- * Caching (C1 to C6, F1) in a master whose stages run side by side, as journal/stages.md designs it. That master is not yet built.
+ * Caching (C1 to C6, F1) in a master whose stages run side by side, as journal/stages.md designs it.
  * cache.pml takes each of a master's steps as atomic. Here they are cut at every lock, and threads may stop anywhere for any time.
  *
  * There is one name and one client. Two shards each bring a change, a third answers the client's reads, and a fourth renews it.

@@ -1,11 +1,11 @@
 package master
 
-// Shards look up the pending names while the coordinator marks them. model/stages.pml checks the rules:
+// Shards look up the pending names while the coordinator marks them. model/stages.pml and shards.pml check the rules:
 //
 //   - A name is marked before its cachers are listed. A read that missed the mark had its interest in the state, and so is listed.
 //   - A read looks at the state and at the marks with no install in between, and a mark stays until its change is installed.
 //   - A revocation has several names, and a wide invalidation must come before later renewals on every link (C10).
-//     Both begin while the shards are stopped, and so need no rule for threads.
+//     Both begin while the shards are stopped, and those go on only once the links are flushed.
 
 import (
 	"hash/maphash"
