@@ -29,7 +29,7 @@ type Planner interface {
 // A planAhead is the plan of the master's oldest entry in flight. It is zero if the Planner has not been asked for one.
 type planAhead struct {
 	batch *pb.Batch
-	sum   uint64 // of the state
+	sum   uint64      // of the state
 	plan  *state.Plan // the Planner's, until that is done
 }
 
