@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -217,8 +218,8 @@ func (r *benchReplica) save() {
 	r.dirty = map[string][]byte{}
 	r.saves <- func() {
 		records := make([]Record, 0, len(dirty))
-		for key, value := range dirty {
-			records = append(records, Record{Key: []byte(key), Value: value})
+		for _, key := range slices.Sorted(maps.Keys(dirty)) { // as the state gives them
+			records = append(records, Record{Key: []byte(key), Value: dirty[key]})
 		}
 		check(r.store.Save(nil, index, records))
 	}

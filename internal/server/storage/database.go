@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"math/bits"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,6 +16,9 @@ const (
 	positionKey  = "p"
 	recordPrefix = 'r'
 )
+
+// maxReusedBatch covers a Save of a busy cell. A fresh buffer for each was a quarter of a follower's garbage.
+const maxReusedBatch = 8 << 20
 
 // A database is one store-N folder: the live Store, or a snapshot being staged.
 //
@@ -62,7 +66,7 @@ func openDatabase(dir folder, opts Options, create bool) (*database, error) {
 	}
 	retrying := retryingFS{opts.FS, opts.fullDisk, func() bool { return db.live.Load() && db.latch.err() == nil }}
 	opts.FS = catalogFS{compactionFS{retrying, &db.scheduler.written, largeCompaction * opts.FlushSize}, &db.catalog}
-	opts.FS = sparingFS{opts.FS}
+	opts.FS = gatheringFS{sparingFS{opts.FS}}
 	o := pebbleOptions(opts, db.latch, db.throttleBackground)
 	o.Experimental.ValueSeparationPolicy = db.reclaimer.blobPolicy
 	o.ErrorIfExists, o.ErrorIfNotExists = create, !create
@@ -171,7 +175,10 @@ func (db *database) newBatch(records []Record) (batch *pebble.Batch, err error) 
 	for _, r := range records {
 		size += overhead + len(r.Key) + len(r.Value)
 	}
-	batch = db.pebble.NewBatchWithSize(size)
+	if size <= maxReusedBatch {
+		size = 1 << bits.Len(uint(size-1)) // so that its buffer will fit the next
+	}
+	batch = db.pebble.NewBatchWithSize(size, pebble.WithMaxRetainedSizeBytes(maxReusedBatch))
 	key := []byte{recordPrefix}
 	for i := 0; i < len(records) && err == nil; i++ {
 		key = append(key[:1], records[i].Key...)
