@@ -10,3 +10,5 @@ func Bypass(uintptr) error { return nil }
 
 // Load does nothing, since Evict has dropped nothing.
 func Load(uintptr, int) {}
+
+func startWriteBack(uintptr) error { return nil }

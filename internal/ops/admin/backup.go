@@ -180,7 +180,7 @@ func saveFile(file string, backup io.Reader, progress Progress) (Summary, error)
 		return Summary{}, err
 	}
 	defer os.Remove(f.Name())
-	summary, _, err := load(io.TeeReader(backup, f))
+	summary, _, err := load(io.TeeReader(backup, pagecache.NewSteadyWriter(f)))
 	if err != nil {
 		return Summary{}, errors.Join(fmt.Errorf("the backup was not saved whole; try again: %w", err), f.Close())
 	}

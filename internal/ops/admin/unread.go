@@ -13,6 +13,7 @@ import (
 	"slices"
 
 	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/pagecache"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/server/storage"
 )
@@ -39,7 +40,7 @@ func saveSoundFiles(ctx context.Context, file, cell string, snapshot io.Reader, 
 		return Summary{}, err
 	}
 	st := state.New()
-	at, err := storage.ReadSnapshot(io.TeeReader(snapshot, spool), st.Restore)
+	at, err := storage.ReadSnapshot(io.TeeReader(snapshot, pagecache.NewSteadyWriter(spool)), st.Restore)
 	if err == nil {
 		err = st.Restored()
 	}
