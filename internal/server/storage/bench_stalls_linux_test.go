@@ -2,6 +2,8 @@ package storage
 
 import (
 	"fmt"
+	"io"
+	"os"
 	"slices"
 	"sync"
 	"testing"
@@ -10,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pagecache"
 )
 
 func openRealLog(path string) (*Dir, *Log) {
@@ -97,4 +100,24 @@ func BenchmarkRestart(b *testing.B) {
 		d, l := openRealLog(path)
 		check(inOrder(l.Close, d.Close))
 	})
+}
+
+// BenchmarkBackup writes and syncs a file of 512 MiB on a Log's disk. Use -benchtime 3x.
+func BenchmarkBackup(b *testing.B) {
+	for _, isSteady := range []bool{false, true} {
+		b.Run(fmt.Sprint("steady=", isSteady), func(b *testing.B) {
+			dir, chunk := b.TempDir(), make([]byte, chunkTarget)
+			reportStalls(b, func() {}, func() {
+				file := must(os.CreateTemp(dir, "backup"))
+				w := io.Writer(file)
+				if isSteady {
+					w = pagecache.NewSteadyWriter(file)
+				}
+				for range 512 << 20 / len(chunk) {
+					must(w.Write(chunk))
+				}
+				check(inOrder(file.Sync, file.Close))
+			})
+		})
+	}
 }
