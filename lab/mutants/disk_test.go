@@ -24,6 +24,8 @@ func init() {
 			edit("S2-cut-open", "isClaimed(file)", "true")},
 		{"B2", "a bulk load runs far ahead of the stores", catcher{"node", "TestBulkLoadWaitsForTheStores"},
 			edit("B2-unsaved", "n.saves.room()", "1<<40")},
+		{"S1", "a table is synced without its last bytes", catcher{"storage", "TestStoreSurvivesPowerCutAtEverySync"},
+			edit("S1-gathered", "f.buf.Flush, ", "")},
 		{"S3", "pages that stay in the cache are believed", noHole,
 			edit("S3-copy", "!gone", "!gone && false")},
 		{"S3", "the log stays in its folder", catcher{"storage", "TestLogKeepsItsNamesAfterAFailedSyncWithoutAJournal"},
