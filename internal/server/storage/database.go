@@ -17,7 +17,7 @@ const (
 	recordPrefix = 'r'
 )
 
-// maxReusedBatch covers a Save of a busy cell. A fresh buffer for each was a quarter of a follower's garbage.
+// maxReusedBatch covers a Save of a busy cell. A fresh buffer for each was a sixth of a follower's garbage.
 const maxReusedBatch = 8 << 20
 
 // A database is one store-N folder: the live Store, or a snapshot being staged.
