@@ -255,6 +255,9 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [memory](memory.md) | where a server's memory goes, how much log to keep, a replica's start, and a killed master's sockets |
 | [catching-up](catching-up.md) | a log that is kept by need, snapshots from followers, and a store that keeps up with a burst |
 | [peak](peak.md) | the most writes a second: fresh pages, Saves, the loop, and the depth of the log |
+| [bulk-memory](bulk-memory.md) | a bound on what is unsaved, garbage that follows a collection's cost, and pages that Go did not count |
+| [disk-stalls](disk-stalls.md) | removals, restarts and backups that held up the log's syncs |
+| [store-cpu](store-cpu.md) | larger writes, a batch that is used again, and the store's roofline |
 | [change-cost](change-cost.md) | what a change costs the coordinator, the gap between entries, and the replicas' memory |
 | [failure-detection](failure-detection.md), [cache-lease](cache-lease.md) | two timeouts, each tried several ways |
 | [interest](interest.md), [events](events.md), [contents](contents.md) | three designs, each built both ways |
