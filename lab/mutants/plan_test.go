@@ -26,6 +26,7 @@ var planMutants = []mutant{
 	{"A1", "a feed goes by an ACL from earlier in the entry", bothWays, always("A1-feed-plain")},
 	{"S1", "a plan brings back contents that have been spilled", catcher{"state", "TestContentsMayLeaveMemoryWhileAPlanWaits"}, edit("S1-refresh", "e.next.contents =", "_ =")},
 
+	{"S5", "a run of children is listed unchecked", catcher{"state", "TestEveryPageOfAListingShowsAMissingEntry"}, never("S5-leaf")},
 	{"S5", "a listing runs ahead of the index", trails, skip("S5-settle")},
 	{"changes", "a listing runs ahead of its changes", trails, skip("changes-settle")},
 	{"P14", "a feed runs ahead of its record", trails, skip("P14-settle")},

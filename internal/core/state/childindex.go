@@ -27,11 +27,28 @@ func (l *leaf) computeSum() uint32 {
 	return uint32(derivedChecksum.text(l.key.path).number(uint64(l.key.baseLen)).text(l.run.data).number(uint64(l.run.count)))
 }
 
+// A leafRef is what the tree has of a leaf. The start of its key decides most comparisons, which then need no visit to cold memory.
+type leafRef struct {
+	start keyStart
+	*leaf
+}
+
+func refTo(l *leaf) leafRef { return leafRef{l.key.start(), l} }
+
+func (r leafRef) isBefore(other leafRef) bool {
+	for i := range r.start {
+		if r.start[i] != other.start[i] {
+			return r.start[i] < other.start[i]
+		}
+	}
+	return r.key.isBefore(other.key)
+}
+
 // A childIndex has every node but the root, with siblings side by side in order of name.
 type childIndex struct {
 	corruption *corruption
 
-	leaves *btree.BTreeG[leaf]
+	leaves *btree.BTreeG[leafRef]
 	len    int    // of children
 	last   uint32 // the last leaf's sum; zero if there is none, as is the first one's previous
 
@@ -47,7 +64,7 @@ type childEdit struct {
 }
 
 func newChildIndex(found *corruption) *childIndex {
-	return &childIndex{corruption: found, leaves: btree.NewG(32, func(a, b leaf) bool { return a.key.isBefore(b.key) })}
+	return &childIndex{corruption: found, leaves: btree.NewG(32, leafRef.isBefore)}
 }
 
 // fill puts runs in an index that is empty. They may be in any order, but none may have a child between two of another's.
@@ -77,30 +94,44 @@ func (x *childIndex) addLeaf(run childRun, previous uint32) uint32 {
 		left, right := run.split()
 		return x.addLeaf(right, x.addLeaf(left, previous))
 	}
-	l := leaf{key: run.first(), run: run, previous: previous}
-	l.sum = l.computeSum()
-	x.leaves.ReplaceOrInsert(l)
+	l := &leaf{previous: previous}
+	l.setRun(run)
+	x.leaves.ReplaceOrInsert(refTo(l))
 	return l.sum
 }
 
-// leavesFrom visits the leaves from the one that has a place, or would have it, for as long as
-// visit asks for more. It checks that they are all that there should be, and reports whether they are.
-func (x *childIndex) leavesFrom(place childKey, visit func(leaf) (more bool)) bool {
-	start := leaf{key: place} // unless it is before the first
-	x.leaves.DescendLessOrEqual(start, func(l leaf) bool {
-		start = l
+func (l *leaf) setRun(run childRun) {
+	l.key = run.first()
+	l.run = run
+	l.sum = l.computeSum()
+}
+
+// leavesFrom visits the leaves from the one that has a place, or would have it, for as long as visit asks for more. It checks
+// that they are all that there should be, and reports whether they are. Visit must verify each leaf whose run it reads.
+func (x *childIndex) leavesFrom(place childKey, visit func(*leaf) (more bool)) bool {
+	start := refTo(&leaf{key: place}) // unless it is before the first
+	x.leaves.DescendLessOrEqual(start, func(r leafRef) bool {
+		start = r
 		return false
 	})
 	previous := start.previous
 	isSound, more := start.key.compare(place) <= 0, true
-	x.leaves.AscendGreaterOrEqual(start, func(l leaf) bool {
-		isSound = isSound && l.previous == previous && l.computeSum() == l.sum
-		previous = l.sum
-		more = isSound && visit(l)
+	x.leaves.AscendGreaterOrEqual(start, func(r leafRef) bool {
+		isSound = isSound && r.previous == previous
+		previous = r.sum
+		more = isSound && visit(r.leaf)
 		return more
 	})
 	if !isSound || more && previous != x.last { // mutant:S5-listing
 		x.corruption.report("the listing is broken at or after %q", place.path)
+		return false
+	}
+	return true
+}
+
+func (x *childIndex) verify(l *leaf) (isSound bool) {
+	if l.computeSum() != l.sum { // mutant:S5-leaf
+		x.corruption.report("the listing is broken at %q", l.key.path)
 		return false
 	}
 	return true
@@ -136,40 +167,51 @@ func (x *childIndex) settle() {
 
 // change makes an edit, and reports whether the child was there.
 func (x *childIndex) change(e childEdit) (had bool) {
-	near := make([]leaf, 0, 3) // the child's, one that it may absorb, and the one that then follows
-	isSound := x.leavesFrom(childAt(e.path), func(l leaf) bool {
+	place := childAt(e.path)
+	near := make([]*leaf, 0, 3) // the child's, one that it may absorb, and the one that then follows
+	isSound := x.leavesFrom(place, func(l *leaf) bool {
 		near = append(near, l)
 		return len(near) < 2 || len(near) < 3 && near[0].run.count <= minRunChildren
 	})
-	if !isSound {
-		return false
-	}
-	var old leaf
+	old := &leaf{}
 	if len(near) > 0 {
 		old = near[0]
 		near = near[1:]
+		isSound = isSound && x.verify(old) && (len(near) == 0 || place.isBefore(near[0].key))
+	}
+	if !isSound {
+		return !e.isGone // which is reported
 	}
 	run, had := old.run.with(e)
-	if run.count < minRunChildren && len(run.data) < maxRunBytes && len(near) > 0 {
+	if run.count < minRunChildren && len(run.data) < maxRunBytes && len(near) > 0 && x.verify(near[0]) {
 		run = run.join(near[0].run)
-		x.leaves.Delete(near[0])
+		x.leaves.Delete(refTo(near[0]))
 		near = near[1:]
 	}
-	if old.run.count > 0 && (run.count == 0 || run.first() != old.key) {
-		x.leaves.Delete(old)
-	}
-	var second childRun
-	if isLongRun(run.count-1, len(run.data)) {
-		run, second = run.split()
-	}
-	sum := x.addLeaf(second, x.addLeaf(run, old.previous))
+	sum := x.replaceRun(old, run)
 	if len(near) == 0 {
 		x.last = sum
-		return had
+	} else {
+		near[0].previous = sum
 	}
-	near[0].previous = sum
-	x.leaves.ReplaceOrInsert(near[0])
 	return had
+}
+
+// replaceRun takes a leaf, which is empty if the index is. It returns what addLeaf does.
+func (x *childIndex) replaceRun(l *leaf, run childRun) uint32 {
+	isLong := isLongRun(run.count-1, len(run.data))
+	if run.count > 0 && run.first() == l.key && !isLong && len(run.data) <= maxRunBytes {
+		l.setRun(run)
+		return l.sum
+	}
+	if l.run.count > 0 {
+		x.leaves.Delete(refTo(l))
+	}
+	var second childRun
+	if isLong {
+		run, second = run.split()
+	}
+	return x.addLeaf(second, x.addLeaf(run, l.previous))
 }
 
 // ascend visits the children from a place on, for as long as visit asks for more. A path is good only during its visit.
@@ -177,9 +219,12 @@ func (x *childIndex) ascend(from childKey, visit func(childKey, childKind) (more
 	x.settle() // mutant:S5-settle
 	var c childCursor
 	hasBegun := false
-	x.leavesFrom(from, func(l leaf) bool {
+	x.leavesFrom(from, func(l *leaf) bool {
+		if !x.verify(l) {
+			return false
+		}
 		for c.rest = l.run.data; c.next(); {
-			key := childAt(c.path())
+			key := c.key()
 			hasBegun = hasBegun || key.compare(from) >= 0
 			if hasBegun && !visit(key, c.kind) {
 				return false

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"encoding/binary"
 	"strings"
 
 	"github.com/tallowmere/bastion/internal/name"
@@ -65,6 +66,20 @@ func (k childKey) isBefore(other childKey) bool {
 		return k.parent() < other.parent()
 	}
 	return k.base() < other.base()
+}
+
+// A keyStart is the first bytes of a key's parent, a zero and its name, as numbers. Keys whose starts differ are in the order of those.
+type keyStart [6]uint64
+
+func (k childKey) start() (start keyStart) {
+	var bytes [8 * len(start)]byte
+	if n := copy(bytes[:], k.parent()); n < len(bytes) {
+		copy(bytes[n+1:], k.base())
+	}
+	for i := range start {
+		start[i] = binary.BigEndian.Uint64(bytes[8*i:])
+	}
+	return start
 }
 
 // A childRun is some neighbours in the index, in order. It never changes. Each child is three bytes, which
@@ -148,7 +163,7 @@ func (r childRun) with(e childEdit) (changed childRun, had bool) {
 	c, previous := childCursor{rest: r.data}, childCursor{rest: r.data}
 	place := childAt(path)
 	more := c.next()
-	for ; more && childAt(c.path()).isBefore(place); more = c.next() {
+	for ; more && c.key().isBefore(place); more = c.next() {
 		previous.next()
 	}
 	changed.count = r.count
@@ -180,6 +195,7 @@ type childCursor struct {
 	rest    string
 	kind    childKind
 	pathLen int
+	baseAt  int
 	long    string // the path, if the buffer has only its start
 	buffer  [name.MaxPath]byte
 }
@@ -193,10 +209,15 @@ func (c *childCursor) next() bool {
 	if c.pathLen = shared + len(suffix); c.pathLen > len(c.buffer) {
 		c.long = suffix
 	}
+	if shared < c.baseAt || strings.IndexByte(suffix, '/') >= 0 { // it is in another directory
+		c.baseAt = childAt(c.path()).baseAt()
+	}
 	c.kind = kind
 	c.rest = rest
 	return true
 }
+
+func (c *childCursor) key() childKey { return childKey{c.path(), uint16(c.pathLen - c.baseAt)} }
 
 // path is good until the cursor moves.
 func (c *childCursor) path() string {

@@ -249,15 +249,15 @@ func TestEveryPageOfAListingShowsAMissingEntry(t *testing.T) {
 	}
 	for i, read := range map[int]*pb.Read{0: {Name: "//"}, perPage: second, perPage + 500: second, 2*perPage - 1: second, 2999: last} {
 		path := fmt.Sprintf("/%0255d", i)
-		var whole leaf
-		s.tree.index.leavesFrom(childAt(path), func(l leaf) bool {
+		var whole *leaf
+		s.tree.index.leavesFrom(childAt(path), func(l *leaf) bool {
 			whole = l
 			return false
 		})
-		lacking := whole
+		lacking := *whole
 		lacking.run, _ = whole.run.with(childEdit{path: path, isGone: true})
-		for _, drop := range []func(leaf) (leaf, bool){s.tree.index.leaves.ReplaceOrInsert, s.tree.index.leaves.Delete} {
-			drop(lacking)
+		for _, drop := range []func(leafRef) (leafRef, bool){s.tree.index.leaves.ReplaceOrInsert, s.tree.index.leaves.Delete} {
+			drop(refTo(&lacking))
 			for _, readFrom := range []func(*pb.Read) *pb.Answer{s.Read, readPacked} {
 				if readFrom(read); s.Damage() == nil {
 					t.Errorf("a page is served without entry %d", i)
@@ -265,6 +265,6 @@ func TestEveryPageOfAListingShowsAMissingEntry(t *testing.T) {
 				s.corruption.first = nil
 			}
 		}
-		s.tree.index.leaves.ReplaceOrInsert(whole)
+		s.tree.index.leaves.ReplaceOrInsert(refTo(whole))
 	}
 }

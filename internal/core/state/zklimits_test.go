@@ -57,7 +57,8 @@ func TestNamesOfEveryLengthAreKeptAndListed(t *testing.T) {
 func TestLongNamesMakeNoLargeLeaves(t *testing.T) {
 	c := newZKCell(t)
 	check := func(when string) {
-		c.tree.index.leaves.Ascend(func(l leaf) bool {
+		c.Settle()
+		c.tree.index.leaves.Ascend(func(l leafRef) bool {
 			if len(l.run.data) > 2*name.MaxLongPath {
 				t.Fatalf("%s a leaf has %d bytes", when, len(l.run.data))
 			}
