@@ -1,10 +1,7 @@
 package state
 
 import (
-	"cmp"
-	"iter"
 	"slices"
-	"strings"
 
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -180,54 +177,7 @@ type Changes struct {
 }
 
 type changedRecord struct {
-	key      string
-	value    pb.Message // nil if it has gone, or is one of the next two
-	session  *Session   // a copy, with only the lanes of its own record
-	contents []byte     // which are their record's value as they are
-	order    int        // among all the changes; only Records uses it
-}
-
-func nodeRecords(nodes []changedNode) []changedRecord {
-	records := make([]changedRecord, 0, 2*len(nodes))
-	for _, changed := range nodes {
-		own := changedRecord{key: nodeKey(changed.path)}
-		if changed.node != nil {
-			r := changed.node.record()
-			r.Lock = changed.lock
-			own.value = r
-		}
-		records = append(records, own)
-		if changed.withContents {
-			contents := changedRecord{key: contentsKey(changed.path)}
-			if changed.node.isExternal() {
-				contents.contents = changed.node.sharedContents()
-			}
-			records = append(records, contents)
-		}
-	}
-	return records
-}
-
-// Records encodes the changes, in key order and each key once.
-func (c Changes) Records() iter.Seq[Record] {
-	all := slices.Concat(c.records, nodeRecords(c.nodes), c.interests.changes(), changedClaims(c.claims))
-	for i := range all {
-		all[i].order = i
-	}
-	slices.SortFunc(all, func(a, b changedRecord) int { return cmp.Or(strings.Compare(a.key, b.key), b.order-a.order) })
-	all = slices.CompactFunc(all, func(a, b changedRecord) bool { return a.key == b.key }) // keeps the latest
-	return func(yield func(Record) bool) {
-		for _, changed := range all {
-			if sess := changed.session; sess != nil {
-				changed.value = sess.record(sess.lanes)
-			}
-			r := Record{Key: []byte(changed.key), Value: changed.contents, Delete: changed.value == nil && changed.contents == nil}
-			if changed.value != nil {
-				r.Value = pb.Encode(changed.value)
-			}
-			if !yield(r) {
-				return
-			}
-		}
-	}
+	key     string
+	value   pb.Message // nil if it has gone, or is the next
+	session *Session   // a copy, with only the lanes of its own record
 }
