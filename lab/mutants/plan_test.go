@@ -24,6 +24,8 @@ var planMutants = []mutant{
 	{"V4", "a plan ignores what it adds to an account", bothWays, never("V4-plan-usage")},
 	{"V4", "a planned end leaves a file that the same entry made", bothWays, never("V4-plan-ephemerals")},
 	{"A1", "a feed goes by an ACL from earlier in the entry", bothWays, always("A1-feed-plain")},
+	{"C1", "an interest goes to a session that its entry has ended", bothWays, edit("C1-found-session", "!= f.session", "!= f.session && false")},
+	{"C1", "an interest goes to a topic that its entry has removed", bothWays, edit("C1-found-topic", "!= f.name", "!= f.name && false")},
 	{"S1", "a plan brings back contents that have been spilled", catcher{"state", "TestContentsMayLeaveMemoryWhileAPlanWaits"}, edit("S1-refresh", "e.next.contents =", "_ =")},
 
 	{"S5", "a run of children is listed unchecked", catcher{"state", "TestEveryPageOfAListingShowsAMissingEntry"}, never("S5-leaf")},

@@ -62,9 +62,9 @@ func (s *State) applyBatch(p *Plan) {
 		s.meta.noteWaits(b)
 	}
 	logged := s.Interests.log.bytes
-	s.loseInterests(b.RemovedInterests)
+	s.Interests.each(b.RemovedInterests, p.lost, s.Interests.lose)
 	if !s.gainsComeLast() {
-		s.gainInterests(b.AddedInterests)
+		s.Interests.each(b.AddedInterests, p.gained, s.Interests.gain)
 	}
 	if b.Epoch != s.Epoch(term) { // mutant:C2-Apply
 		putOff(p.outcomes) // their invalidations were another master's (C2)
@@ -72,9 +72,9 @@ func (s *State) applyBatch(p *Plan) {
 		s.installCommands(p)
 	}
 	if s.gainsComeLast() {
-		s.gainInterests(b.AddedInterests)
+		s.Interests.each(b.AddedInterests, p.gained, s.Interests.gain)
 	}
-	s.Interests.compactLog(b, s.Interests.log.bytes-logged)
+	s.Interests.leaveCompaction(b, s.Interests.log.bytes-logged)
 }
 
 // decide does the part of a command that only reads the state, and commits its drafts.

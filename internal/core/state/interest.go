@@ -4,8 +4,6 @@ import (
 	"iter"
 	"math/bits"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -37,6 +35,8 @@ type InterestTable struct {
 	sum      uint64 // of their checksums
 	log      interestLog
 	relogged []interest // a buffer
+
+	compaction compactionStep
 }
 
 func newInterestTable(changes *changeSet, meta *cellMeta, tree *tree, access *AccessControl, accounts *AccountTable, sessions *SessionTable) InterestTable {
@@ -87,17 +87,16 @@ func sortSlots(slots []int32, limit int) []int32 {
 	return out
 }
 
-func (it *InterestTable) gain(in *pb.Interest) {
-	sess := it.sessions.get(in.Session)
+func (it *InterestTable) gain(in *pb.Interest, sess *Session, topic int32) {
 	if sess == nil || sess.Ending() {
 		return
 	}
-	it.add(sess, in.Name, in.Number, it.accounts.CanAddInterest(sess)) // mutant:Q1-gain
+	it.add(sess, in.Name, topic, in.Number, it.accounts.CanAddInterest(sess)) // mutant:Q1-gain
 }
 
-// add only renumbers if there is no room.
-func (it *InterestTable) add(sess *Session, name string, number uint64, hasRoom bool) {
-	in := interest{number: number, topic: it.topics.find(name)}
+// add takes the name's topic, or noTopic. It only renumbers if there is no room.
+func (it *InterestTable) add(sess *Session, name string, topic int32, number uint64, hasRoom bool) {
+	in := interest{number: number, topic: topic}
 	i, ok := sess.findTopic(in.topic)
 	if ok {
 		it.renumber(sess, i, number)
@@ -120,9 +119,8 @@ func (it *InterestTable) add(sess *Session, name string, number uint64, hasRoom 
 	t.slotsSum += slotSum(sess.Slot)
 	it.accounts.chargeInterest(sess.account, len(sess.interests), len(name), number, +1)
 	sess.insertInterest(i, in)
-	nameHash := xxhash.Sum64String(name)
-	sess.namesHash += nameHash
-	it.sum += interestSum(sess.Token, nameHash, number)
+	sess.namesHash += t.nameHash
+	it.sum += interestSum(sess.Token, t.nameHash, number)
 	it.count++
 	it.logEvent(sess, t, number)
 }
@@ -135,17 +133,16 @@ func (it *InterestTable) renumber(sess *Session, i int, number uint64) {
 	}
 	it.accounts.chargeLog(sess.account, compactReckoning, packedEventBytes(number)-packedEventBytes(old.number))
 	sess.interests[i] = newInterest(number, old.topic, old.place())
-	nameHash := xxhash.Sum64String(it.topic(old).name)
+	nameHash := it.topic(old).nameHash
 	it.sum += interestSum(sess.Token, nameHash, number) - interestSum(sess.Token, nameHash, old.number)
 	it.logEvent(sess, it.topic(old), number)
 }
 
-func (it *InterestTable) lose(in *pb.Interest) {
-	sess := it.sessions.get(in.Session)
+func (it *InterestTable) lose(in *pb.Interest, sess *Session, topic int32) {
 	if sess == nil {
 		return
 	}
-	if i, ok := sess.findTopic(it.topics.find(in.Name)); ok && sess.interests[i].number <= in.Number { // mutant:C1-lose
+	if i, ok := sess.findTopic(topic); ok && sess.interests[i].number <= in.Number { // mutant:C1-lose
 		it.logEvent(sess, it.topic(sess.interests[i]), 0)
 		it.drop(sess, i)
 	}
@@ -181,9 +178,8 @@ func (it *InterestTable) drop(sess *Session, i int) {
 	t.slotsSum -= slotSum(sess.Slot)
 	t.sessions = shrink(t.sessions[:last])
 	sess.deleteInterest(i)
-	nameHash := xxhash.Sum64String(t.name)
-	sess.namesHash -= nameHash
-	it.sum -= interestSum(sess.Token, nameHash, in.number)
+	sess.namesHash -= t.nameHash
+	it.sum -= interestSum(sess.Token, t.nameHash, in.number)
 	it.count--
 	it.accounts.chargeInterest(sess.account, len(sess.interests), len(t.name), in.number, -1)
 	if last == 0 {

@@ -252,11 +252,11 @@ func (l *interestLoader) makeTopics() {
 			kept = append(kept, int32(name))
 		}
 	}
-	topics, nameHashes := newPagedList[topic](len(kept)), make([]uint64, len(kept))
+	topics := newPagedList[topic](len(kept))
 	l.topics.bySlot = topics
 	l.parallel.each(len(kept), topicsPerJob, func(t int) {
-		*topics.at(int32(t)) = topic{name: strings.Clone(l.names[kept[t]]), sessions: make([]int32, counts[kept[t]])}
-		nameHashes[t] = xxhash.Sum64String(topics.at(int32(t)).name)
+		name := strings.Clone(l.names[kept[t]])
+		*topics.at(int32(t)) = topic{name: name, sessions: make([]int32, counts[kept[t]]), nameHash: xxhash.Sum64String(name)}
 	})
 	l.restoreAliases(counts, slots)
 	hashes := l.topics.byName.hashNames(topics.len, func(t int) string { return topics.at(int32(t)).name }, l.parallel)
@@ -266,7 +266,7 @@ func (l *interestLoader) makeTopics() {
 	l.parallel(l.groups(), func(group int) {
 		var sum uint64
 		for _, sess := range l.group(group) {
-			nameBytes[sess.Slot] = l.placeInterests(sess, slots, nameHashes, &sum)
+			nameBytes[sess.Slot] = l.placeInterests(sess, slots, &sum)
 		}
 		sums[group] = sum
 	})
@@ -297,17 +297,17 @@ func (l *interestLoader) restoreAliases(counts, slots []int32) {
 }
 
 // placeInterests puts a session in its topics, and adds to a sum. It returns the length of all their names.
-func (l *interestLoader) placeInterests(sess *Session, slots []int32, nameHashes []uint64, sum *uint64) (nameBytes int) {
+func (l *interestLoader) placeInterests(sess *Session, slots []int32, sum *uint64) (nameBytes int) {
 	for i, in := range sess.interests {
 		sess.interests[i] = newInterest(in.number, slots[in.topic], int(in.maskedPlace))
 	}
 	for _, in := range sess.interests {
 		nameBytes += len(l.topic(in).name)
-		sess.namesHash += nameHashes[in.topic]
+		sess.namesHash += l.topic(in).nameHash
 	}
 	for _, in := range sess.interests {
 		l.topic(in).sessions[in.place()] = int32(sess.Slot)
-		*sum += interestSum(sess.Token, nameHashes[in.topic], in.number)
+		*sum += interestSum(sess.Token, l.topic(in).nameHash, in.number)
 	}
 	if len(sess.interests) > maxOrderedInterests {
 		sess.indexInterests()

@@ -144,8 +144,25 @@ func (l *interestLog) compactionGoal(by reckoning, needed [reckonings]int, inter
 	return 0, int(l.last-l.first)*pageEvents > 2*interests+pageEvents
 }
 
-// compactLog does an entry's part, which is enough to outrun the entry's own events. Those took so many bytes.
-func (it *InterestTable) compactLog(b *pb.Batch, added int) {
+// A compactionStep is an entry's part of a compaction. No query reads the log, so that trails the state.
+type compactionStep struct {
+	trail        trail
+	items, added int // the entry's commands and interests, and the bytes of its events
+}
+
+func (it *InterestTable) leaveCompaction(b *pb.Batch, added int) {
+	it.compaction.items = len(b.AddedInterests) + len(b.RemovedInterests) + len(b.Commands)
+	it.compaction.added = added
+	it.compaction.trail.fallBehind()
+}
+
+// settle must come before the log is taken, and before any interest changes.
+func (it *InterestTable) settle() {
+	it.compaction.trail.catchUp(func() { it.compactLog(it.compaction.items, it.compaction.added) })
+}
+
+// compactLog does enough to outrun an entry's own events.
+func (it *InterestTable) compactLog(items, added int) {
 	l := &it.log
 	goal, isDue := l.compactionGoal(it.meta.reckoning(), it.accounts.logBytes, it.count, added)
 	if !isDue {
@@ -160,7 +177,7 @@ func (it *InterestTable) compactLog(b *pb.Batch, added int) {
 		}
 		l.compactFrom, l.compactedBytes = l.last, pageBytesOf(l.lastPage())
 	}
-	l.credit -= 2*(len(b.AddedInterests)+len(b.RemovedInterests)+len(b.Commands)) + compactionEvents
+	l.credit -= 2*items + compactionEvents
 	if !l.isBehind(goal) {
 		return
 	}
@@ -278,7 +295,7 @@ func (it *InterestTable) restoreLegacy(key string, value []byte) error {
 		return errOrphan
 	}
 	name := key[1+tokenLen:]
-	it.add(sess, name, in.Number, true)
+	it.add(sess, name, it.topics.find(name), in.Number, true)
 	it.changes.mark(key)
 	return nil
 }

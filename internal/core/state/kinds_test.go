@@ -248,6 +248,18 @@ func (r *region) deleteZnode(b *pb.Batch) {
 	r.znodes = r.znodes[1:]
 }
 
+func (r *region) joinAndRead(b *pb.Batch) {
+	r.join(b)
+	for range 11 {
+		r.gain(b)
+	}
+}
+
+func (r *region) login(b *pb.Batch) {
+	r.open(b)
+	r.joinAndRead(b)
+}
+
 // burst draws one of the workload's 57,000 changes a second, and the interests of the sessions that come meanwhile.
 func (r *region) burst(b *pb.Batch) {
 	switch n := r.dice.IntN(57); {
@@ -262,10 +274,7 @@ func (r *region) burst(b *pb.Batch) {
 	case n < 55:
 		r.open(b)
 	case n < 56:
-		r.join(b)
-		for range 11 {
-			r.gain(b)
-		}
+		r.joinAndRead(b)
 	default:
 		r.close(b)
 	}
@@ -339,7 +348,7 @@ func BenchmarkKinds(b *testing.B) {
 		{"overwrite", (*region).overwrite}, {"cached", (*region).overwriteCached}, {"hotName", (*region).hotName},
 		{"failedSwap", (*region).failedSwap}, {"newLane", (*region).newLane}, {"tenWrites", (*region).tenWrites},
 		{"acquire", (*region).acquire}, {"release", (*region).release}, {"create", (*region).create}, {"delete", (*region).delete},
-		{"gain", (*region).gain}, {"lose", (*region).lose}, {"close", (*region).close}, {"open", (*region).open}, {"join", (*region).join},
+		{"gain", (*region).gain}, {"login", (*region).login}, {"lose", (*region).lose}, {"close", (*region).close}, {"open", (*region).open}, {"join", (*region).join},
 		{"zkCreate", (*region).createZnode}, {"zkSet", (*region).setZnode}, {"zkDelete", (*region).deleteZnode},
 	} {
 		b.Run(kind.name, func(b *testing.B) {

@@ -26,6 +26,8 @@ type Plan struct {
 	outcomes  []Outcome
 	decisions []decision // of the first commands
 	guesses   guesses
+
+	lost, gained []foundInterest // one for each of the entry's
 }
 
 // Apply takes all three steps, for a caller that has no readers.
@@ -45,6 +47,7 @@ func (s *State) Plan(term uint64, b *pb.Batch) *Plan {
 	p.outcomes = make([]Outcome, len(b.Commands))
 	p.decisions = emptied(p.decisions)
 	p.guesses.reset()
+	s.writePrefetcher.drops = emptiedMap(s.writePrefetcher.drops)
 	s.planner.clear()
 	s.planner.beginEntry(b)
 
@@ -52,8 +55,8 @@ func (s *State) Plan(term uint64, b *pb.Batch) *Plan {
 	if !changesRules { // mutant:V4-plan-rules
 		s.planCommands(p)
 	}
-	s.writePrefetcher.forLosses(&s.View, prefetch.FirstPart(b.RemovedInterests, PrefetchBatch))
-	s.writePrefetcher.forGains(&s.View, prefetch.FirstPart(b.AddedInterests, PrefetchBatch))
+	p.lost = s.findInterests(emptied(p.lost), b.RemovedInterests, true)
+	p.gained = s.findInterests(emptied(p.gained), b.AddedInterests, false)
 	return p
 }
 

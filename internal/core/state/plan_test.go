@@ -57,6 +57,16 @@ func TestAPlanChangesNoResult(t *testing.T) {
 	}
 }
 
+// forget leaves all of an entry to Install.
+func forget(p *Plan) {
+	p.decisions = nil
+	for _, found := range [][]foundInterest{p.lost, p.gained} {
+		for i := range found {
+			found[i] = foundInterest{topic: noTopic}
+		}
+	}
+}
+
 func applyBothWays(t *testing.T, source *entrySource) (ahead *State) {
 	ahead, serial := New(), New()
 	for index := range uint64(40) {
@@ -67,7 +77,7 @@ func applyBothWays(t *testing.T, source *entrySource) (ahead *State) {
 			ahead.Plan(0, b)
 		}
 		got := strings.Split(applyEncoded(t, ahead, index+1, entry, func(*Plan) {}), "\n")
-		want := strings.Split(applyEncoded(t, serial, index+1, entry, func(p *Plan) { p.decisions = nil }), "\n")
+		want := strings.Split(applyEncoded(t, serial, index+1, entry, forget), "\n")
 		for i := range got {
 			if got[i] != want[i] || ahead.Damage() != nil {
 				b, _ := DecodeEntry(entry)

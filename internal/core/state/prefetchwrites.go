@@ -23,7 +23,8 @@ type WritePrefetcher struct {
 	ops     []*pb.Op
 	linked  []string // the paths of nodes that are likely to come or go
 	cachers []int32
-	dropped []*topic // by the sessions that end
+	dropped []*topic       // by the sessions that end
+	drops   map[*topic]int // how often each of those is, in the entry so far
 }
 
 // expiry stands in for the change of a command that expires its session.
@@ -146,51 +147,6 @@ func (p *WritePrefetcher) prefetchLanes() {
 	}
 }
 
-func (s *State) loseInterests(lost []*pb.Interest) {
-	for i, in := range lost {
-		s.writePrefetcher.forLosses(&s.View, prefetch.NextPart(lost, i, PrefetchBatch))
-		s.Interests.lose(in)
-	}
-}
-
-func (s *State) gainInterests(gained []*pb.Interest) {
-	for i, in := range gained {
-		s.writePrefetcher.forGains(&s.View, prefetch.NextPart(gained, i, PrefetchBatch))
-		s.Interests.gain(in)
-	}
-}
-
-func (p *WritePrefetcher) forLosses(s *View, lost []*pb.Interest) {
-	if len(lost) > 0 {
-		p.forInterests(s, lost)
-		p.dropped = append(p.dropped, p.topics...)
-		p.forDrops(s)
-	}
-}
-
-func (p *WritePrefetcher) forGains(s *View, gained []*pb.Interest) {
-	if len(gained) == 0 {
-		return
-	}
-	p.forInterests(s, gained)
-	for _, t := range p.topics {
-		if t != nil {
-			prefetch.End(t.sessions)
-		}
-	}
-}
-
-func (p *WritePrefetcher) forInterests(s *View, interests []*pb.Interest) {
-	for _, in := range interests {
-		prefetch.Object(in)
-	}
-	for _, in := range interests {
-		p.tokens = append(p.tokens, in.Session)
-		p.names = append(p.names, in.Name)
-	}
-	p.Prefetch(s)
-}
-
 func (p *WritePrefetcher) forCommands(s *View, commands []*pb.Command) {
 	if len(commands) == 0 {
 		return
@@ -286,24 +242,33 @@ func (p *WritePrefetcher) forEnds(s *View, ending []*Session) {
 	p.find(s)
 }
 
-// forDrops asks for what it takes to remove a session from each of the dropped topics: the last of its
-// sessions, which moves to that one's place, or else the topic's own place in the index.
+// forDrops asks for what it takes to remove a session from each of the dropped topics: the one of its last
+// sessions that then moves to that one's place, or else the topic's own place in the index.
 func (p *WritePrefetcher) forDrops(s *View) {
 	p.dropped = slices.DeleteFunc(p.dropped, func(t *topic) bool { return t == nil || len(t.sessions) == 0 })
 	for _, t := range p.dropped {
-		prefetch.String(t.name)
 		prefetch.Object(&t.sessions[len(t.sessions)-1])
 	}
 	p.cachers = p.cachers[:0]
 	for _, t := range p.dropped {
-		p.cachers = append(p.cachers, t.sessions[len(t.sessions)-1])
 		if len(t.sessions) == 1 {
-			p.nameHashes = s.Interests.topics.byName.prefetchNames(p.nameHashes[:0], []string{t.name})
+			p.names = append(p.names, t.name)
+			continue
 		}
+		p.drops[t]++
+		p.cachers = append(p.cachers, t.sessions[max(len(t.sessions)-p.drops[t], 0)])
 	}
+	prefetchStrings(p.names)
+	p.nameHashes = s.Interests.topics.byName.prefetchNames(p.nameHashes[:0], p.names)
+	p.names = emptied(p.names)
 	p.dropped = emptied(p.dropped)
 	s.Sessions.prefetchSlots(p.cachers)
-	s.Sessions.prefetchSessions(p.cachers)
+	for _, slot := range p.cachers {
+		if sess := s.Sessions.inSlot(slot); sess != nil {
+			prefetch.Object(&sess.interests)
+			prefetch.Object(&sess.positions)
+		}
+	}
 	for _, slot := range p.cachers {
 		if sess := s.Sessions.inSlot(slot); sess != nil {
 			prefetch.Slice(few(sess.interests))

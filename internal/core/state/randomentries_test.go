@@ -56,7 +56,8 @@ func (e *entrySource) entry() []byte {
 		}
 	}
 	for e.Sessions.Len() > 0 && e.oneIn(3) {
-		b.AddedInterests = append(b.AddedInterests, &pb.Interest{Session: e.session().Token, Name: e.name(), Number: 1})
+		token := drawOne(e.zkCell, e.session().Token, latest(e.rand, e.sent).Session) // which may have ended
+		b.AddedInterests = append(b.AddedInterests, &pb.Interest{Session: token, Name: e.name(), Number: 1})
 	}
 	e.scout(b, &pb.Batch{AddedInterests: b.AddedInterests})
 	return pb.Encode(b)

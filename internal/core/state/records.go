@@ -97,6 +97,7 @@ func (s *State) captureNode(c *changedNode) {
 // TakeChanges returns the changes since it was last called. They may be saved only if Damage is nil afterwards.
 // It may run beside queries.
 func (s *State) TakeChanges() Changes {
+	s.Interests.settle()
 	s.meta.setSavedSum(s.Sum())
 	s.prepare(s.changes.left())
 	s.Contents.takenRevision = s.meta.revision

@@ -3,6 +3,8 @@ package state
 import (
 	"cmp"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // A topicSet has a topic for each name that somebody may cache.
@@ -23,6 +25,7 @@ type topic struct {
 	sessions []int32 // their slots, in no order; never empty
 	alias    uint64  // in the interest log, or 0: see interestpage.go
 	slotsSum uint64  // of their slotSums
+	nameHash uint64  // as checksums have it
 }
 
 // An interest is one session's permission to cache one name.
@@ -75,7 +78,7 @@ func (ts *topicSet) add(name string) (t int32) {
 	} else {
 		t = ts.bySlot.grow()
 	}
-	*ts.bySlot.at(t) = topic{name: name}
+	*ts.bySlot.at(t) = topic{name: name, nameHash: xxhash.Sum64String(name)}
 	ts.byName.add(ts.byName.hashName(name), t)
 	return t
 }

@@ -1,7 +1,7 @@
 package state
 
-// The index of children, the record of recent changes to listings, and the feeds' record all trail the state. Install
-// only leaves each a list of what to do. Whoever next needs one does that first, so no query can see it
+// The index of children, the recent changes to listings, the feeds' record and the compaction of the interest log trail the state.
+// Install only leaves each a list of what to do. Whoever next needs one does that first, so no query can see it
 // behind (S5, P14), and nobody waits for another goroutine to be scheduled. Usually Settle has done it already.
 
 import (
@@ -39,4 +39,5 @@ func (s *View) Settle() {
 	s.feed.settle(&s.tree)
 	s.recent.settle()
 	s.tree.index.settle()
+	s.Interests.settle()
 }
