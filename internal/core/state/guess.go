@@ -9,7 +9,7 @@ import (
 // guesses are about what the commands that have been planned will have done.
 type guesses struct {
 	sessions    [64]uint64 // a bit for each that they may have changed, by token
-	anySession  bool       // may have been opened or trimmed
+	anySession  bool       // may have been trimmed
 	changeLocks bool
 	queues      map[string]queueGuess // by path, of the locks that they change
 }
@@ -48,7 +48,6 @@ func (s *State) guessAfter(c *pb.Command, d *decision, out *Outcome) (mayGoOn bo
 	d.checksFences = g.changeLocks // mutant:V4-plan-fences
 	switch {
 	case c.Open != nil:
-		g.anySession = true
 		o.drawn++
 	case c.TrimLanes != 0:
 		g.anySession = true // mutant:V4-plan-trim
@@ -58,7 +57,7 @@ func (s *State) guessAfter(c *pb.Command, d *decision, out *Outcome) (mayGoOn bo
 	case c.Change == nil && !c.Expire:
 		return false
 	default:
-		d.checksSession = g.noteSession(c.Session) // mutant:V4-plan-session
+		d.checksSession = g.noteSession(c.Session) || d.session == nil // mutant:V4-plan-session
 		if d.isNew && !out.Redo {
 			s.guessForSession(c, d, out)
 		}

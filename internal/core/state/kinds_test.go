@@ -15,12 +15,14 @@ import (
 	"github.com/tallowmere/bastion/internal/server/tuning"
 )
 
-var regionScale = flag.Float64("scale", 0.1, "the size of BenchmarkKinds' cell: 1 is a million sessions and ten million names")
+var (
+	regionScale = flag.Float64("scale", 0.1, "the size of BenchmarkKinds' cell: 1 is a million sessions and ten million names")
+	perEntry    = flag.Int("per-entry", 128, "how many changes it puts in an entry")
+)
 
 const (
-	perEntry       = 128 // as in the region's burst
-	entriesPerSave = 50
-	benchMount     = "/zk"
+	perSave    = 6400
+	benchMount = "/zk"
 )
 
 // A region is a state like that of the workload, and draws each kind of change to it.
@@ -133,7 +135,7 @@ func (r *region) writer() uint64 {
 
 // worker draws none that is about to be closed.
 func (r *region) worker() uint64 {
-	const spared = 2 * perEntry * entriesPerSave
+	const spared = 2 * perSave
 	return r.workers[len(r.workers)-1-r.dice.IntN(max(len(r.workers)-spared, len(r.workers)/2))]
 }
 
@@ -209,6 +211,10 @@ func (r *region) acquire(b *pb.Batch) {
 	r.claims = append(r.claims, heldClaim{token, r.request})
 }
 
+func (r *region) awaitHotLock(b *pb.Batch) {
+	b.Commands = append(b.Commands, r.command(r.worker(), &pb.Change{Acquire: &pb.Acquire{Path: regionFile(0), Wait: true}}))
+}
+
 func (r *region) release(b *pb.Batch) {
 	b.Commands = append(b.Commands, r.command(r.claims[0].token, &pb.Change{Lane: 1, Release: r.claims[0].request}))
 	r.claims = r.claims[1:]
@@ -282,10 +288,10 @@ func (r *region) burst(b *pb.Batch) {
 
 // round applies and saves some entries that are in none of the processor's caches, and adds each step's time for one change.
 func (r *region) round(draw func(*region, *pb.Batch), noise []byte, costs map[string][]float64) {
-	var entries [entriesPerSave]*pb.Batch
+	entries := make([]*pb.Batch, perSave / *perEntry)
 	for i := range entries {
 		b := r.batch()
-		for range perEntry {
+		for range *perEntry {
 			draw(r, b)
 		}
 		entries[i], _ = state.DecodeEntry(pb.Encode(b))
@@ -302,9 +308,9 @@ func (r *region) round(draw func(*region, *pb.Batch), noise []byte, costs map[st
 		}
 		last = time.Now()
 	}
-	r.timed(entries[:], lap)
+	r.timed(entries, lap)
 	for step, took := range spent {
-		costs[step] = append(costs[step], float64(took)/(perEntry*entriesPerSave))
+		costs[step] = append(costs[step], float64(took)/float64(*perEntry*len(entries)))
 	}
 }
 
@@ -335,27 +341,48 @@ func (r *region) timed(entries []*pb.Batch, lap func(steps ...string)) {
 	lap("spill", "applier", "stopped")
 }
 
-// BenchmarkKinds reports, for each kind of change, the median time of each step. The applier does all but the
-// encoding, and readers are stopped for some. Run it with -benchtime 5x: the cell has only so much to delete.
+// A kind of change may need another first, so that the cell has enough to take away.
+var kinds = []struct {
+	name        string
+	draw, first func(*region, *pb.Batch)
+}{
+	{name: "burst", draw: (*region).burst},
+	{name: "overwrite", draw: (*region).overwrite},
+	{name: "cached", draw: (*region).overwriteCached},
+	{name: "hotName", draw: (*region).hotName},
+	{name: "failedSwap", draw: (*region).failedSwap},
+	{name: "newLane", draw: (*region).newLane},
+	{name: "tenWrites", draw: (*region).tenWrites},
+	{name: "acquire", draw: (*region).acquire},
+	{name: "release", draw: (*region).release, first: (*region).acquire},
+	{name: "hotLock", draw: (*region).awaitHotLock},
+	{name: "create", draw: (*region).create},
+	{name: "delete", draw: (*region).delete, first: (*region).create},
+	{name: "gain", draw: (*region).gain},
+	{name: "lose", draw: (*region).lose, first: (*region).gain},
+	{name: "close", draw: (*region).close, first: (*region).login},
+	{name: "open", draw: (*region).open},
+	{name: "join", draw: (*region).join},
+	{name: "login", draw: (*region).login},
+	{name: "zkCreate", draw: (*region).createZnode},
+	{name: "zkSet", draw: (*region).setZnode},
+	{name: "zkDelete", draw: (*region).deleteZnode, first: (*region).createZnode},
+}
+
+// BenchmarkKinds reports, for each kind of change, the median time of each step. The
+// applier does all but the encoding, and readers are stopped for some. Run it with -benchtime 5x.
 func BenchmarkKinds(b *testing.B) {
 	tuning.ReserveHugePages(16 << 30)
 	r, noise := newRegion(b, *regionScale), make([]byte, 128<<20)
-	for _, kind := range []struct {
-		name string
-		draw func(*region, *pb.Batch)
-	}{
-		{"burst", (*region).burst},
-		{"overwrite", (*region).overwrite}, {"cached", (*region).overwriteCached}, {"hotName", (*region).hotName},
-		{"failedSwap", (*region).failedSwap}, {"newLane", (*region).newLane}, {"tenWrites", (*region).tenWrites},
-		{"acquire", (*region).acquire}, {"release", (*region).release}, {"create", (*region).create}, {"delete", (*region).delete},
-		{"gain", (*region).gain}, {"login", (*region).login}, {"lose", (*region).lose}, {"close", (*region).close}, {"open", (*region).open}, {"join", (*region).join},
-		{"zkCreate", (*region).createZnode}, {"zkSet", (*region).setZnode}, {"zkDelete", (*region).deleteZnode},
-	} {
+	for _, kind := range kinds {
 		b.Run(kind.name, func(b *testing.B) {
 			r.t = b
 			runtime.GC()
 			costs := map[string][]float64{}
 			for b.Loop() {
+				if kind.first != nil {
+					r.fill(perSave, func(b *pb.Batch) { kind.first(r, b) })
+				}
 				r.round(kind.draw, noise, costs)
 			}
 			for step, all := range costs {
@@ -364,5 +391,25 @@ func BenchmarkKinds(b *testing.B) {
 			}
 			b.ReportMetric(0, "ns/op")
 		})
+	}
+}
+
+func TestLargeEntriesOfEveryKindGoAsPlanned(t *testing.T) {
+	const scale = 0.003
+	r, serial := newRegion(t, scale), newRegion(t, scale)
+	for _, kind := range kinds {
+		b := r.batch()
+		for range 300 {
+			kind.draw(r, b)
+		}
+		_, before := r.Planned()
+		r.take(r.Apply(0, b))
+		serial.Install(state.Forget(serial.Plan(0, b)))
+		if _, after := r.Planned(); after != before {
+			t.Errorf("%s: %d commands were decided while readers stood still", kind.name, after-before)
+		}
+		if r.Sum() != serial.Sum() || r.Size() != serial.Size() || r.Damage() != nil {
+			t.Fatalf("%s: the state has %v, and without a plan %v: %v", kind.name, r.Size(), serial.Size(), r.Damage())
+		}
 	}
 }

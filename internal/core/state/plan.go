@@ -64,9 +64,10 @@ func (s *State) planCommands(p *Plan) {
 	b, o := p.batch, &s.planner.overlay
 	o.mayLoseInterests = len(b.RemovedInterests) > 0                     // mutant:V4-plan-losses
 	o.mayGainInterests = len(b.AddedInterests) > 0 && !s.gainsComeLast() // mutant:V4-plan-gains
+	prefetched := 0
 	for i, c := range b.Commands {
-		if i%PrefetchChanges == 0 {
-			s.writePrefetcher.forCommands(&s.View, prefetch.FirstPart(b.Commands[i:], PrefetchChanges))
+		if i == prefetched {
+			prefetched += s.writePrefetcher.forFirstCommands(&s.View, b.Commands[i:])
 		}
 		d := s.decide(c, &p.outcomes[i])
 		if o.isUnsure {
@@ -111,6 +112,7 @@ func (s *State) installCommands(p *Plan) {
 	commands, decisions := p.batch.Commands, p.decisions
 	held := 0
 	for ; held < len(decisions) && s.holds(commands[held], &decisions[held]); held++ {
+		prefetchToConclude(commands[held:], decisions[held:])
 		s.events.noteCommand(commands[held])
 		s.conclude(commands[held], &decisions[held], &p.outcomes[held])
 	}
@@ -118,12 +120,28 @@ func (s *State) installCommands(p *Plan) {
 	s.unplanned += uint64(len(commands) - held)
 
 	s.planner.dropUnstored()
+	prefetched := held + min(len(decisions)-held, PrefetchChanges)
 	for i := held; i < len(commands); i++ {
-		s.writePrefetcher.forCommands(&s.View, prefetch.NextPart(commands, i, PrefetchChanges))
+		if i == prefetched {
+			prefetched += s.writePrefetcher.forFirstCommands(&s.View, commands[i:])
+		}
 		p.outcomes[i] = Outcome{}
 		s.events.noteCommand(commands[i])
 		d := s.decide(commands[i], &p.outcomes[i])
 		s.conclude(commands[i], &d, &p.outcomes[i])
+	}
+}
+
+// prefetchToConclude asks again for what the plan of a large entry has crowded out of the processor's caches.
+func prefetchToConclude(commands []*pb.Command, decisions []decision) {
+	const far, near = 8, 4
+	if len(decisions) > far {
+		prefetch.Object(commands[far])
+		prefetch.Object(decisions[far].session)
+	}
+	if len(decisions) > near && decisions[near].session != nil {
+		prefetch.Object(commands[near].Change)
+		prefetch.Slice(decisions[near].session.lanes[:min(len(decisions[near].session.lanes), 2)])
 	}
 }
 

@@ -27,13 +27,12 @@ func TestAStalePlanIsNotInstalled(t *testing.T) {
 }
 
 // applyEncoded takes what to do between planning and installing.
-func applyEncoded(t *testing.T, s *State, index uint64, entry []byte, between func(*Plan)) string {
+func applyEncoded(t *testing.T, s *State, index uint64, entry []byte, between func(*Plan) *Plan) string {
 	b, err := DecodeEntry(entry)
 	if err != nil {
 		t.Fatal(err)
 	}
-	since, plan := s.Revision(), s.Plan(0, b)
-	between(plan)
+	since, plan := s.Revision(), between(s.Plan(0, b))
 	s.NoteEventsOf(index)
 	return describeEntry(s, since, s.Install(plan))
 }
@@ -57,14 +56,15 @@ func TestAPlanChangesNoResult(t *testing.T) {
 	}
 }
 
-// forget leaves all of an entry to Install.
-func forget(p *Plan) {
+// Forget leaves all of an entry to Install.
+func Forget(p *Plan) *Plan {
 	p.decisions = nil
 	for _, found := range [][]foundInterest{p.lost, p.gained} {
 		for i := range found {
 			found[i] = foundInterest{topic: noTopic}
 		}
 	}
+	return p
 }
 
 func applyBothWays(t *testing.T, source *entrySource) (ahead *State) {
@@ -76,8 +76,8 @@ func applyBothWays(t *testing.T, source *entrySource) (ahead *State) {
 			b.Commands = b.Commands[len(b.Commands)/2:]
 			ahead.Plan(0, b)
 		}
-		got := strings.Split(applyEncoded(t, ahead, index+1, entry, func(*Plan) {}), "\n")
-		want := strings.Split(applyEncoded(t, serial, index+1, entry, forget), "\n")
+		got := strings.Split(applyEncoded(t, ahead, index+1, entry, func(p *Plan) *Plan { return p }), "\n")
+		want := strings.Split(applyEncoded(t, serial, index+1, entry, Forget), "\n")
 		for i := range got {
 			if got[i] != want[i] || ahead.Damage() != nil {
 				b, _ := DecodeEntry(entry)

@@ -147,13 +147,27 @@ func (p *WritePrefetcher) prefetchLanes() {
 	}
 }
 
-func (p *WritePrefetcher) forCommands(s *View, commands []*pb.Command) {
-	if len(commands) == 0 {
-		return
-	}
+// forFirstCommands asks for about PrefetchChanges operations' worth, and returns how many commands that is.
+func (p *WritePrefetcher) forFirstCommands(s *View, commands []*pb.Command) int {
+	commands = prefetch.FirstPart(commands, PrefetchChanges)
 	for _, c := range commands {
 		prefetch.Object(c)
 	}
+	for _, c := range commands {
+		prefetch.Object(c.Change)
+	}
+	for _, c := range commands {
+		prefetch.Object(c.Change.GetTxn())
+	}
+	n := 0
+	for ops := 0; n < len(commands) && ops < PrefetchChanges; n++ {
+		ops += max(len(few(commands[n].Change.GetTxn().GetOps())), 1)
+	}
+	p.forCommands(s, commands[:n])
+	return n
+}
+
+func (p *WritePrefetcher) forCommands(s *View, commands []*pb.Command) {
 	for _, c := range commands {
 		prefetch.Slice(c.Invalidated)
 		if c.Expire {
@@ -163,6 +177,9 @@ func (p *WritePrefetcher) forCommands(s *View, commands []*pb.Command) {
 		}
 	}
 	p.names = append(p.names, p.Paths()...) // see mayCommit
+	for _, path := range p.linked {
+		p.names = append(p.names, path[:strings.LastIndexByte(path, '/')+1]) // its directory's listing
+	}
 	p.addParents(s, p.paths)
 	p.prefetchContents()
 	p.find(s)
@@ -182,32 +199,32 @@ func (p *WritePrefetcher) forCommands(s *View, commands []*pb.Command) {
 }
 
 // rehearse makes the commands' searches of trees and of Go's maps, which cannot be prefetched.
-// That saves no time in all, but takes their misses out of Apply.
+// That saves no time in all, but takes their misses out of Install.
 func (p *WritePrefetcher) rehearse(s *View, commands []*pb.Command) {
 	for i, c := range commands {
-		if sess := p.sessions[i]; sess != nil && c.Change != nil {
-			s.Locks.rehearse(sess, c)
+		sess := p.sessions[i]
+		switch {
+		case sess == nil || c.Change == nil:
+		case c.Change.Acquire != nil:
+			s.Locks.rehearse(sess, c.Change.Acquire.Path, c.Request)
+		case c.Change.Release != 0:
+			if claim := sess.Claim(c.Change.Release); claim != nil {
+				prefetch.Object(s.Locks.claims.granted[claim.number])
+				s.Locks.claims.grants.has(claim.number)
+				s.Locks.rehearse(sess, claim.path, claim.ID)
+				p.paths = append(p.paths, claim.path) // its node will keep the lock
+			}
 		}
 	}
+	s.tree.nodes.prefetchPaths(p.paths)
+	p.paths = emptied(p.paths)
 }
 
-func (lt *LockTable) rehearse(sess *Session, c *pb.Command) {
-	path, id := c.Change.Acquire.GetPath(), c.Request
-	if c.Change.Release != 0 {
-		if claim := sess.Claim(c.Change.Release); claim != nil {
-			path = claim.path
-			id = claim.ID
-			prefetch.String(path)
-			prefetch.Object(lt.claims.granted[claim.number])
-			lt.claims.grants.has(claim.number)
-		}
-	}
-	if path != "" {
-		lt.claims.ofSessions.has([2]uint64{sess.Token, id})
-		lt.active.has(path)
-		prefetch.Object(lt.byPath[path])
-		sess.Claim(id)
-	}
+func (lt *LockTable) rehearse(sess *Session, path string, id uint64) {
+	lt.claims.ofSessions.has([2]uint64{sess.Token, id})
+	lt.active.has(path)
+	prefetch.Object(lt.byPath[path])
+	sess.Claim(id)
 }
 
 // addParents notes the directories of some paths, since a feed needs to know who may read them.
