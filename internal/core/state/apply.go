@@ -36,6 +36,7 @@ type decision struct {
 	session  *Session
 	isNew    bool // it has no PriorReply
 
+	changesLocks bool      // or may
 	claimRefusal *pb.Error // from permitNode
 	fences       []fence
 
@@ -106,6 +107,7 @@ func (s *State) decideForSession(c *pb.Command, d *decision, out *Outcome) {
 	default:
 		s.decideChange(sess, c, out)
 	}
+	d.changesLocks = changesLocks(c)
 	if a := c.Change.GetAcquire(); a != nil && d.isNew {
 		d.claimRefusal = s.planner.permitNode(sess, a, false)
 	}
@@ -122,7 +124,7 @@ func (s *State) decideChange(sess *Session, c *pb.Command, out *Outcome) {
 	s.commit(d)
 	out.KeptWriters = d != nil && d.keepsWriters
 	out.Reply = &pb.Reply{Id: c.Request, Error: cmp.Or(c.Refusal, err), Fingerprint: c.Change.GetFingerprint()}
-	if out.Reply.Error != nil || ends(c) || c.Change.Acquire != nil || c.Change.Release != 0 || c.Change.Quota != nil {
+	if out.Reply.Error != nil || changesLocks(c) || c.Change.Quota != nil {
 		return
 	}
 	out.Reply.Revision = s.planner.revision()
@@ -189,6 +191,10 @@ func (s *State) concludeChange(c *pb.Command, d *decision, out *Outcome) {
 		s.events.noteQuota(sess, out)
 	}
 	s.Sessions.finish(sess, c, out.Reply)
+}
+
+func changesLocks(c *pb.Command) bool {
+	return ends(c) || c.Change.GetAcquire() != nil || c.Change.GetRelease() != 0
 }
 
 // ends reports whether the command ends its session.

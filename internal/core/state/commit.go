@@ -7,7 +7,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/prefetch"
 )
 
 // A planner is the Drafter whose drafts are committed. It keeps those until they are stored.
@@ -176,7 +175,7 @@ func (s *State) storeCommits(through int) {
 		}
 		c, revision := &p.commits[p.stored], s.meta.nextRevision()
 		for i := from.edits; i < c.ends.edits; i++ {
-			s.prefetchToStore(p.overlay.edits[i:])
+			s.prefetchEditsAhead(i)
 			e := &p.overlay.edits[i]
 			s.Contents.refresh(e)
 			s.Contents.markEdit(e, s.store(e))
@@ -187,20 +186,6 @@ func (s *State) storeCommits(through int) {
 			s.zkEvents.add(revision, p.zkEvents[from.zkEvents:c.ends.zkEvents])
 		}
 		s.noteCommit(c, revision)
-	}
-}
-
-// prefetchToStore is prefetchToConclude for edits.
-func (s *State) prefetchToStore(edits []sealedEdit) {
-	const far, near = 8, 4
-	nodes := &s.tree.nodes
-	if len(edits) > far {
-		nodes.byPath.prefetchBucket(edits[far].hash)
-		prefetch.Object(edits[far].next)
-	}
-	if len(edits) > near {
-		prefetch.Slice(nodes.items.at(nodes.byPath.likely(edits[near].hash)))
-		prefetch.String(edits[near].path)
 	}
 }
 

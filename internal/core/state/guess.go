@@ -46,6 +46,7 @@ func (g *guesses) noteSession(token uint64) bool {
 func (s *State) guessAfter(c *pb.Command, d *decision, out *Outcome) (mayGoOn bool) {
 	g, o := &s.plan.guesses, &s.planner.overlay
 	d.checksFences = g.changeLocks // mutant:V4-plan-fences
+	g.changeLocks = g.changeLocks || d.changesLocks || c.EndDelay != nil
 	switch {
 	case c.Open != nil:
 		o.drawn++
@@ -76,14 +77,12 @@ func (s *State) guessForSession(c *pb.Command, d *decision, out *Outcome) {
 	case c.Change.Acquire != nil && d.claimRefusal == nil:
 		s.guessClaim(c.Change.Acquire)
 	case c.Change.Release != 0:
-		s.plan.guesses.changeLocks = true
 		s.guessWithdrawal(d.session.Claim(c.Change.Release))
 	}
 }
 
 func (s *State) guessEnd(sess *Session, expired bool) {
 	s.planner.overlay.mayLoseInterests = true // mutant:V4-plan-end
-	s.plan.guesses.changeLocks = true
 	left := s.meta.steps.Claims
 	for claim := range sess.claims.from(0) {
 		if left == 0 {
@@ -116,7 +115,6 @@ func (s *State) guessClaim(a *pb.Acquire) {
 	} else if a.Wait {
 		q.waiters++
 	}
-	s.plan.guesses.changeLocks = true
 	s.plan.guesses.queues[a.Path] = q
 }
 
@@ -135,7 +133,6 @@ func (s *State) guessWithdrawal(c *Claim) {
 		q = queueGuess{holders: 1, waiters: q.waiters - 1}
 		s.planner.overlay.drawn++
 	}
-	s.plan.guesses.changeLocks = true
 	s.plan.guesses.queues[c.path] = q
 }
 

@@ -1,3 +1,5 @@
+//go:build linux
+
 package state_test
 
 import (
@@ -7,8 +9,11 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -17,6 +22,7 @@ import (
 
 var (
 	regionScale = flag.Float64("scale", 0.1, "the size of BenchmarkKinds' cell: 1 is a million sessions and ten million names")
+	plansApart  = flag.Bool("apart", false, "whether it plans on another thread, as a large master does")
 	perEntry    = flag.Int("per-entry", 128, "how many changes it puts in an entry")
 )
 
@@ -286,6 +292,13 @@ func (r *region) burst(b *pb.Batch) {
 	}
 }
 
+// threadTime leaves out the time for which others had the processor.
+func threadTime() time.Duration {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &now) // which fails only for a wrong argument
+	return time.Duration(now.Nano())
+}
+
 // round applies and saves some entries that are in none of the processor's caches, and adds each step's time for one change.
 func (r *region) round(draw func(*region, *pb.Batch), noise []byte, costs map[string][]float64) {
 	entries := make([]*pb.Batch, perSave / *perEntry)
@@ -300,13 +313,13 @@ func (r *region) round(draw func(*region, *pb.Batch), noise []byte, costs map[st
 		noise[i]++
 	}
 	spent := map[string]time.Duration{}
-	last := time.Now()
+	last := threadTime()
 	lap := func(steps ...string) {
-		took := time.Since(last)
+		took := threadTime() - last
 		for _, step := range steps {
 			spent[step] += took
 		}
-		last = time.Now()
+		last += took
 	}
 	r.timed(entries, lap)
 	for step, took := range spent {
@@ -314,19 +327,48 @@ func (r *region) round(draw func(*region, *pb.Batch), noise []byte, costs map[st
 	}
 }
 
+// onPlanner keeps this thread busy meanwhile, so that the other has another processor.
+func (r *region) onPlanner(job func()) {
+	if !*plansApart {
+		job()
+		return
+	}
+	var isDone atomic.Bool
+	go func() {
+		runtime.LockOSThread()
+		job()
+		runtime.UnlockOSThread()
+		isDone.Store(true)
+	}()
+	for !isDone.Load() {
+		continue
+	}
+}
+
 func (r *region) timed(entries []*pb.Batch, lap func(steps ...string)) {
 	for _, b := range entries {
 		r.index++
 		r.NoteEventsOf(r.index)
-		plan := r.Plan(0, b)
+		var plan *state.Plan
+		r.onPlanner(func() {
+			lap()
+			r.Settle()
+			lap("settle", "applier")
+			plan = r.Plan(0, b)
+			lap("plan", "applier")
+		})
+		lap()
+		if *plansApart {
+			r.Prefetch(plan)
+		}
 		lap("plan", "applier")
 		outcomes := r.Install(plan)
 		lap("install", "applier", "stopped")
-		r.Settle()
-		lap("settle", "applier")
 		r.take(outcomes)
 		lap()
 	}
+	r.Settle()
+	lap("settle", "applier")
 	for r.Contents.MustSpill() {
 		r.PrepareChanges()
 	}
@@ -376,6 +418,8 @@ func BenchmarkKinds(b *testing.B) {
 	r, noise := newRegion(b, *regionScale), make([]byte, 128<<20)
 	for _, kind := range kinds {
 		b.Run(kind.name, func(b *testing.B) {
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
 			r.t = b
 			runtime.GC()
 			costs := map[string][]float64{}

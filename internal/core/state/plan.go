@@ -14,7 +14,6 @@ package state
 
 import (
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/prefetch"
 )
 
 // A Plan is an entry that is ready to be installed. A state has one at a time.
@@ -112,7 +111,7 @@ func (s *State) installCommands(p *Plan) {
 	commands, decisions := p.batch.Commands, p.decisions
 	held := 0
 	for ; held < len(decisions) && s.holds(commands[held], &decisions[held]); held++ {
-		prefetchToConclude(commands[held:], decisions[held:])
+		p.prefetchAhead(held)
 		s.events.noteCommand(commands[held])
 		s.conclude(commands[held], &decisions[held], &p.outcomes[held])
 	}
@@ -129,19 +128,6 @@ func (s *State) installCommands(p *Plan) {
 		s.events.noteCommand(commands[i])
 		d := s.decide(commands[i], &p.outcomes[i])
 		s.conclude(commands[i], &d, &p.outcomes[i])
-	}
-}
-
-// prefetchToConclude asks again for what the plan of a large entry has crowded out of the processor's caches.
-func prefetchToConclude(commands []*pb.Command, decisions []decision) {
-	const far, near = 8, 4
-	if len(decisions) > far {
-		prefetch.Object(commands[far])
-		prefetch.Object(decisions[far].session)
-	}
-	if len(decisions) > near && decisions[near].session != nil {
-		prefetch.Object(commands[near].Change)
-		prefetch.Slice(decisions[near].session.lanes[:min(len(decisions[near].session.lanes), 2)])
 	}
 }
 

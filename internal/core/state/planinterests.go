@@ -45,9 +45,7 @@ func (s *State) findInterests(found []foundInterest, all []*pb.Interest, areLost
 // each calls change for some interests, with the session and the topic that each has by then.
 func (it *InterestTable) each(all []*pb.Interest, found []foundInterest, change func(in *pb.Interest, sess *Session, topic int32)) {
 	for i, in := range all {
-		if len(all) > PrefetchBatch { // what the plan asked for has since left the processor's caches
-			it.prefetchAhead(all[i:], found[i:])
-		}
+		it.prefetchAhead(all, found, i)
 		f := found[i]
 		if f.session == nil || it.sessions.bySlot[f.session.Slot] != f.session { // mutant:C1-found-session
 			f.session = it.sessions.get(in.Session)
@@ -56,26 +54,5 @@ func (it *InterestTable) each(all []*pb.Interest, found []foundInterest, change 
 			f.topic = it.topics.find(in.Name)
 		}
 		change(in, f.session, f.topic)
-	}
-}
-
-func (it *InterestTable) prefetchAhead(all []*pb.Interest, found []foundInterest) {
-	const far, near = 16, 8
-	if len(found) > far {
-		prefetch.Object(all[far])
-		prefetch.Object(found[far].session)
-		prefetch.Object(it.topics.inSlot(found[far].topic))
-	}
-	if len(found) <= near {
-		return
-	}
-	if sess := found[near].session; sess != nil {
-		prefetch.Object(&it.sessions.bySlot[sess.Slot])
-		prefetch.Slice(few(sess.interests))
-	}
-	if t := it.topics.inSlot(found[near].topic); t != nil {
-		prefetch.End(t.sessions)
-	} else {
-		it.topics.byName.prefetchBucket(it.topics.byName.hashName(all[near].Name))
 	}
 }

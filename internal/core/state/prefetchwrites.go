@@ -23,6 +23,7 @@ type WritePrefetcher struct {
 	ops     []*pb.Op
 	linked  []string // the paths of nodes that are likely to come or go
 	cachers []int32
+	ending  []*Session
 	dropped []*topic       // by the sessions that end
 	drops   map[*topic]int // how often each of those is, in the entry so far
 }
@@ -185,41 +186,56 @@ func (p *WritePrefetcher) forCommands(s *View, commands []*pb.Command) {
 	p.find(s)
 	p.prefetchLanes()
 	s.changes.prefetchPlaces(p.items)
-	p.rehearse(s, commands)
-	ending := p.sessions[:0]
-	for i, sess := range p.sessions {
-		if sess != nil && p.changes[i].GetClose() {
-			ending = append(ending, sess)
-		}
-	}
 	p.changes = emptied(p.changes)
-	if len(ending) > 0 {
-		p.forEnds(s, ending)
+	for i, c := range commands {
+		p.noteLockOrEnd(s, c, p.sessions[i])
 	}
+	p.forNoted(s)
 }
 
-// rehearse makes the commands' searches of trees and of Go's maps, which cannot be prefetched.
-// That saves no time in all, but takes their misses out of Install.
-func (p *WritePrefetcher) rehearse(s *View, commands []*pb.Command) {
-	for i, c := range commands {
-		sess := p.sessions[i]
-		switch {
-		case sess == nil || c.Change == nil:
-		case c.Change.Acquire != nil:
-			s.Locks.rehearse(sess, c.Change.Acquire.Path, c.Request)
-		case c.Change.Release != 0:
-			if claim := sess.Claim(c.Change.Release); claim != nil {
-				prefetch.Object(s.Locks.claims.granted[claim.number])
-				s.Locks.claims.grants.has(claim.number)
-				s.Locks.rehearse(sess, claim.path, claim.ID)
-				p.paths = append(p.paths, claim.path) // its node will keep the lock
-			}
+// forLocksAndEnds is the last part of forCommands, for the first commands of a plan that need it.
+func (p *WritePrefetcher) forLocksAndEnds(s *View, commands []*pb.Command, decisions []decision) {
+	clear(p.drops)
+	noted := 0
+	for i := 0; i < len(decisions) && noted < 2*PrefetchChanges; i++ {
+		if decisions[i].changesLocks {
+			p.noteLockOrEnd(s, commands[i], decisions[i].session)
+			noted++
 		}
 	}
+	p.forNoted(s)
+}
+
+func (p *WritePrefetcher) forNoted(s *View) {
 	s.tree.nodes.prefetchPaths(p.paths)
 	p.paths = emptied(p.paths)
+	if len(p.ending) > 0 {
+		p.forEnds(s, p.ending)
+		p.ending = emptied(p.ending)
+	}
 }
 
+// noteLockOrEnd takes a command's session, which may be nil.
+func (p *WritePrefetcher) noteLockOrEnd(s *View, c *pb.Command, sess *Session) {
+	switch {
+	case sess == nil:
+	case ends(c):
+		p.ending = append(p.ending, sess)
+	case c.Change.GetAcquire() != nil:
+		s.Locks.rehearse(sess, c.Change.Acquire.Path, c.Request)
+		p.paths = append(p.paths, c.Change.Acquire.Path)
+	case c.Change.GetRelease() != 0:
+		if claim := sess.Claim(c.Change.Release); claim != nil {
+			prefetch.Object(s.Locks.claims.granted[claim.number])
+			s.Locks.claims.grants.has(claim.number)
+			s.Locks.rehearse(sess, claim.path, claim.ID)
+			p.paths = append(p.paths, claim.path) // its node will keep the lock
+		}
+	}
+}
+
+// rehearse makes a claim's searches of trees and of Go's maps, which cannot be prefetched.
+// That saves no time in all, but takes their misses out of Install.
 func (lt *LockTable) rehearse(sess *Session, path string, id uint64) {
 	lt.claims.ofSessions.has([2]uint64{sess.Token, id})
 	lt.active.has(path)
