@@ -33,6 +33,7 @@ type Server struct {
 	kills, pauses, isolations int
 	spent                     time.Duration // CPU time of the processes that are gone
 	peakResident              int64         // the most bytes of any of them
+	resumed                   time.Time
 }
 
 type process struct {
@@ -174,9 +175,17 @@ func (s *Server) Resume() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.pauses--; s.pauses == 0 {
+		s.resumed = time.Now()
 		s.signalHost(Resume)
 		s.signal(syscall.SIGCONT)
 	}
+}
+
+// Resumed returns when its last pause ended, or zero.
+func (s *Server) Resumed() time.Time {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.resumed
 }
 
 // Isolate silently drops every packet to or from the server. It works only

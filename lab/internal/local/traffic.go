@@ -25,10 +25,13 @@ func (r *run) countTraffic(ctx context.Context, begin time.Time) (map[string]flo
 	for _, replica := range r.cell.Replicas {
 		asking.Go(func() {
 			counts := trafficOf(ctx, replica.Node, begin, begin.Add(r.w.Duration.Duration), func(s system.Sample) {
-				began := time.Since(begin).Seconds() - s.SyncAge
+				began := time.Now().Add(-time.Duration(s.SyncAge * float64(time.Second)))
+				if began.Before(replica.Resumed()) {
+					return // it was the pause that took the time
+				}
 				mu.Lock()
 				defer mu.Unlock()
-				syncs.Add(replica.Name, began, 1000*s.SlowestSync)
+				syncs.Add(replica.Name, began.Sub(begin).Seconds(), 1000*s.SlowestSync)
 			})
 			mu.Lock()
 			defer mu.Unlock()
