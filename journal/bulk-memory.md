@@ -61,6 +61,9 @@ The whole run's CPU did not show that: 84, 54 and 55 s for the replicas before, 
 
 With the files of `region` at 0.25, 9,000 changes a second and 2,000 sessions, the replicas took 1,960, 1,880 and 1,900 before, and 1,480, 1,450 and 1,460 after.
 
+With its 242,000 sessions and 2.4 million interests, but few files, they took 1,370, 1,230 and 1,210 after. A collection then took 0.15 s of CPU, every 6 or 7 s.
+Put together, that suggests 1.8 GiB for a replica of `region` at 0.25, and 14 GiB with its 15 proxies; and about 8 GiB for the main job. **Neither was run at full size here.**
+
 ## What is left
 
 A follower of the main job has 230 of log, 90 of nodes, 75 for feeds, 64 of contents, 150 of garbage, a tenth more that Go keeps free, and the 160 above. Its sessions come on top.

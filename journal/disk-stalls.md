@@ -75,3 +75,6 @@ and now for 5.9 (6.5) and 6.9 (8.1). It took 0.35 and 0.32 s before, and 0.35 an
 
 The first is gone. The second is any other program's to cause, so it must at least be seen. The directory keeps each sync that is slower than all since, which gives the slowest since any moment in the last minute,
 and counts one that is under way (`Dir.SlowestSyncSince`). The metrics have it with its age, and the lab reports it for each second as `log_syncs`.
+
+Its first run with a paused master reported a sync of 10 s, which was the pause. The lab now leaves those out. Apart from that, three replicas that overwrote 20 MB a second through a kill and a pause
+had no sync over 33 ms, and that one was in the second of the restart. They were seen to cut 366 files. The four cores were full, so that run says nothing about the mark for each second.
