@@ -30,11 +30,11 @@ var groups = map[string][]string{
 // coreImports has the cores that each core may import. One that is not listed imports none.
 var coreImports = map[string][]string{
 	"state":  {"share"},
-	"master": {"feed", "flat", "share", "state", "stats", "wide", "link", "lease", "shard"},
+	"master": {"feed", "flat", "share", "state", "stats", "wide", "link", "lease", "shard", "slow"},
 	"feed":   {"share"},
 	"lease":  {"share", "state", "link"},
 	"shard":  {"share", "state", "link", "lease"},
-	"node":   {"state", "master", "consensus"},
+	"node":   {"state", "master", "slow", "consensus"},
 	"dial":   {"session"},
 	"relay":  {"share"},
 	"zk":     {"share", "jute"},

@@ -141,11 +141,23 @@ func (g *globals) session() *cobra.Command {
 func (g *globals) slow() *cobra.Command {
 	return &cobra.Command{
 		Use:   "slow",
-		Short: "Show which sessions are holding up writes, and which lately did",
-		Long: `Show which sessions are holding up writes, and which lately did.
+		Short: "Show why changes were slow, and which sessions are holding them up",
+		Long: `Show why changes were slow, and which sessions are holding them up.
 
 A change waits until each session that caches its name has dropped its copy, or that
-session's cache lease has lapsed. So one frozen client costs a writer up to a cache lease.`,
+session's cache lease has lapsed. So one frozen client costs a writer up to a cache lease.
+
+Changes that took 100ms or more are listed with how their time divided:
+  failover  for a master that was lost, or for a new one
+  refused   to be sent again, since the master had no room or the principal was over a limit
+  queue     for the master to take it
+  behind    for another change of the same name
+  cachers   for copies to be dropped
+  share     for its session's or its principal's share of the log
+  entry     for earlier entries to make room in the log
+  commit    for a majority's disks
+  apply     for the master to apply it
+  poll      for the followers to confirm the master`,
 		Example: "  bastion slow",
 		Args:    argCount(0, 0),
 		RunE: func(*cobra.Command, []string) error {

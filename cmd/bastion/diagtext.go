@@ -102,28 +102,25 @@ func sessionText(d *pb.SessionDetail) string {
 func slowWritesText(h *pb.SlowWrites) string {
 	var current, recent []string
 	for _, now := range h.Current {
-		lead := fmt.Sprintf("%s\t%s\t%d\t%d", printable(now.Name), formatSeconds(now.WaitedSeconds), now.Changes, now.Silent)
+		lead := fmt.Sprintf("%s\t%s\t%d\t%d", printable(now.Name), waitedColumn(now), now.Changes, now.Silent)
 		if now.MoreSilent {
 			lead += " or more"
 		}
 		for _, addr := range now.Proxies {
-			current = append(current, fmt.Sprintf("%s\t%s\t%d\t-\t%s\t-", printable(now.Name), formatSeconds(now.WaitedSeconds), now.Changes, proxyColumns(addr)))
+			current = append(current, fmt.Sprintf("%s\t%s\t%d\t-\t%s\t-", printable(now.Name), waitedColumn(now), now.Changes, proxyColumns(addr)))
 		}
 		for _, c := range now.Cachers {
 			current, lead = append(current, lead+"\t"+sessionColumns(c.Session)+"\t"+formatSeconds(c.LapsesInSeconds)), "\t\t\t"
 		}
 	}
 	for _, past := range h.Recent {
-		outcome := "answered late"
-		if past.Lapsed {
-			outcome = "never answered"
-		}
 		recent = append(recent, fmt.Sprintf("%s\t%s\t%d\t%s ago\t%s\t%s",
-			printable(past.Name), formatSeconds(past.WaitedSeconds), past.Changes, formatSeconds(past.EndedSecondsAgo), lastAwaitedColumns(past), outcome))
+			printable(past.Name), waitedColumn(past), past.Changes, formatSeconds(past.EndedSecondsAgo), lastAwaitedColumns(past), outcome(past)+earlierEpoch(h, past.Epoch)))
 	}
 	return fmt.Sprintf("changes waiting: %d for cachers, %d for the log\n", h.ChangesWaitingForCachers, h.ChangesWaitingForLog) +
 		section("HELD UP NOW\tFOR\tCHANGES\tSILENT\t"+sessionHeading+"\tAT MOST ANOTHER", current, 0) + lineIf(h.MoreCurrent, "and more, held up for less long") +
-		section("HELD UP LATELY\tFOR\tCHANGES\tUNTIL\t"+sessionHeading+"\tWHICH", recent, 0) + lineIf(h.MoreRecent, "and more before those")
+		section("HELD UP LATELY\tFOR\tCHANGES\tUNTIL\t"+sessionHeading+"\tWHICH", recent, 0) + lineIf(h.MoreRecent, "and more before those") +
+		slowChangesText(h, "SLOW LATELY", h.RecentChanges) + slowChangesText(h, "SLOWEST BEFORE THOSE", h.WorstChanges)
 }
 
 // proxyColumns stand in for sessionColumns where a write waits for all of one server's clients.

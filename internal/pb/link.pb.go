@@ -1454,13 +1454,16 @@ func (x *Acks) GetSessions() []uint64 {
 }
 
 type Call struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Client        uint64                 `protobuf:"varint,1,opt,name=client,proto3" json:"client,omitempty"`  // the proxy's number for the connection
-	Others        uint32                 `protobuf:"varint,24,opt,name=others,proto3" json:"others,omitempty"` // for a read: its answer will also go to so many other sessions (C11)
-	Waited        int64                  `protobuf:"varint,25,opt,name=waited,proto3" json:"waited,omitempty"` // for a read that others share: the nanoseconds since their question was first asked
-	Session       uint64                 `protobuf:"fixed64,2,opt,name=session,proto3" json:"session,omitempty"`
-	Request       *Request               `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
-	CachedVersion uint64                 `protobuf:"varint,4,opt,name=cached_version,json=cachedVersion,proto3" json:"cached_version,omitempty"` // for a read: the version whose answer is in the proxy's cache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Client uint64                 `protobuf:"varint,1,opt,name=client,proto3" json:"client,omitempty"`  // the proxy's number for the connection
+	Others uint32                 `protobuf:"varint,24,opt,name=others,proto3" json:"others,omitempty"` // for a read: its answer will also go to so many other sessions (C11)
+	Waited int64                  `protobuf:"varint,25,opt,name=waited,proto3" json:"waited,omitempty"` // for a read that others share: the nanoseconds since their question was first asked
+	// For a change, and for operators only: how long it has waited at the proxy for this link, and before that for others or for none.
+	QueuedMillis  uint32   `protobuf:"varint,26,opt,name=queued_millis,json=queuedMillis,proto3" json:"queued_millis,omitempty"`
+	EarlierMillis uint32   `protobuf:"varint,27,opt,name=earlier_millis,json=earlierMillis,proto3" json:"earlier_millis,omitempty"`
+	Session       uint64   `protobuf:"fixed64,2,opt,name=session,proto3" json:"session,omitempty"`
+	Request       *Request `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
+	CachedVersion uint64   `protobuf:"varint,4,opt,name=cached_version,json=cachedVersion,proto3" json:"cached_version,omitempty"` // for a read: the version whose answer is in the proxy's cache
 	// The read's own packed, again. A proxy that does not know that field passes it on, but would cache changes as a whole listing.
 	Packed        bool `protobuf:"varint,12,opt,name=packed,proto3" json:"packed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1514,6 +1517,20 @@ func (x *Call) GetOthers() uint32 {
 func (x *Call) GetWaited() int64 {
 	if x != nil {
 		return x.Waited
+	}
+	return 0
+}
+
+func (x *Call) GetQueuedMillis() uint32 {
+	if x != nil {
+		return x.QueuedMillis
+	}
+	return 0
+}
+
+func (x *Call) GetEarlierMillis() uint32 {
+	if x != nil {
+		return x.EarlierMillis
 	}
 	return 0
 }
@@ -2057,11 +2074,13 @@ const file_link_proto_rawDesc = "" +
 	"\areaders\x18\x04 \x03(\x06R\areaders\"E\n" +
 	"\x04Acks\x12!\n" +
 	"\x03ack\x18\x01 \x01(\v2\x0f.bastion.v1.AckR\x03ack\x12\x1a\n" +
-	"\bsessions\x18\x02 \x03(\x06R\bsessions\"\xd6\x01\n" +
+	"\bsessions\x18\x02 \x03(\x06R\bsessions\"\xa2\x02\n" +
 	"\x04Call\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x04R\x06client\x12\x16\n" +
 	"\x06others\x18\x18 \x01(\rR\x06others\x12\x16\n" +
-	"\x06waited\x18\x19 \x01(\x03R\x06waited\x12\x18\n" +
+	"\x06waited\x18\x19 \x01(\x03R\x06waited\x12#\n" +
+	"\rqueued_millis\x18\x1a \x01(\rR\fqueuedMillis\x12%\n" +
+	"\x0eearlier_millis\x18\x1b \x01(\rR\rearlierMillis\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12-\n" +
 	"\arequest\x18\x03 \x01(\v2\x13.bastion.v1.RequestR\arequest\x12%\n" +
 	"\x0ecached_version\x18\x04 \x01(\x04R\rcachedVersion\x12\x16\n" +

@@ -1494,6 +1494,20 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EarlierMillis != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarlierMillis))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.QueuedMillis != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueuedMillis))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.Waited != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Waited))
 		i--
@@ -2538,6 +2552,12 @@ func (m *Call) SizeVT() (n int) {
 	}
 	if m.Waited != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Waited))
+	}
+	if m.QueuedMillis != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueuedMillis))
+	}
+	if m.EarlierMillis != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EarlierMillis))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6565,6 +6585,44 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Waited |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueuedMillis", wireType)
+			}
+			m.QueuedMillis = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueuedMillis |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 27:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierMillis", wireType)
+			}
+			m.EarlierMillis = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarlierMillis |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -311,6 +311,8 @@ type PeerMessage struct {
 	SupportsVersion7 bool `protobuf:"varint,173,opt,name=supports_version7,json=supportsVersion7,proto3" json:"supports_version7,omitempty"`
 	// Only on an otherwise empty message, from the replica that was called: once, and again when it has learned more.
 	Former *PeerFormer `protobuf:"bytes,190,opt,name=former,proto3" json:"former,omitempty"`
+	// Likewise.
+	Slow *SlowEvidence `protobuf:"bytes,191,opt,name=slow,proto3" json:"slow,omitempty"`
 	// A message with a digest has nothing else, and is not for consensus.
 	Digest *PeerDigest `protobuf:"bytes,101,opt,name=digest,proto3" json:"digest,omitempty"`
 	// Likewise: the members that the sender was started with, whose addresses differ from those in its log.
@@ -744,6 +746,13 @@ func (x *PeerMessage) GetSupportsVersion7() bool {
 func (x *PeerMessage) GetFormer() *PeerFormer {
 	if x != nil {
 		return x.Former
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetSlow() *SlowEvidence {
+	if x != nil {
+		return x.Slow
 	}
 	return nil
 }
@@ -1925,7 +1934,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\n" +
-	"bastion.v1\x1a\vframe.proto\x1a\tlog.proto\x1a\rrequest.proto\"\xba\x12\n" +
+	"bastion.v1\x1a\vframe.proto\x1a\tlog.proto\x1a\x0equestion.proto\x1a\rrequest.proto\"\xe9\x12\n" +
 	"\vPeerMessage\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.bastion.v1.PeerMessage.KindR\x04kind\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -1997,7 +2006,8 @@ const file_peer_proto_rawDesc = "" +
 	"\rmajority_trip\x18\xab\x01 \x01(\x03R\fmajorityTrip\x124\n" +
 	"\bsilences\x18\xac\x01 \x03(\v2\x17.bastion.v1.PeerSilenceR\bsilences\x12,\n" +
 	"\x11supports_version7\x18\xad\x01 \x01(\bR\x10supportsVersion7\x12/\n" +
-	"\x06former\x18\xbe\x01 \x01(\v2\x16.bastion.v1.PeerFormerR\x06former\x12.\n" +
+	"\x06former\x18\xbe\x01 \x01(\v2\x16.bastion.v1.PeerFormerR\x06former\x12-\n" +
+	"\x04slow\x18\xbf\x01 \x01(\v2\x18.bastion.v1.SlowEvidenceR\x04slow\x12.\n" +
 	"\x06digest\x18e \x01(\v2\x16.bastion.v1.PeerDigestR\x06digest\x122\n" +
 	"\taddresses\x18\x8c\x01 \x03(\v2\x13.bastion.v1.AddressR\taddresses\"\xdb\x02\n" +
 	"\x04Kind\x12\x0f\n" +
@@ -2173,8 +2183,9 @@ var file_peer_proto_goTypes = []any{
 	(*PeerPosition)(nil),         // 17: bastion.v1.PeerPosition
 	(*PeerFormer)(nil),           // 18: bastion.v1.PeerFormer
 	(*StateSum)(nil),             // 19: bastion.v1.StateSum
-	(*Address)(nil),              // 20: bastion.v1.Address
-	(*Program)(nil),              // 21: bastion.v1.Program
+	(*SlowEvidence)(nil),         // 20: bastion.v1.SlowEvidence
+	(*Address)(nil),              // 21: bastion.v1.Address
+	(*Program)(nil),              // 22: bastion.v1.Program
 }
 var file_peer_proto_depIdxs = []int32{
 	0,  // 0: bastion.v1.PeerMessage.kind:type_name -> bastion.v1.PeerMessage.Kind
@@ -2185,24 +2196,25 @@ var file_peer_proto_depIdxs = []int32{
 	3,  // 5: bastion.v1.PeerMessage.laggards:type_name -> bastion.v1.PeerLaggard
 	4,  // 6: bastion.v1.PeerMessage.silences:type_name -> bastion.v1.PeerSilence
 	18, // 7: bastion.v1.PeerMessage.former:type_name -> bastion.v1.PeerFormer
-	5,  // 8: bastion.v1.PeerMessage.digest:type_name -> bastion.v1.PeerDigest
-	20, // 9: bastion.v1.PeerMessage.addresses:type_name -> bastion.v1.Address
-	21, // 10: bastion.v1.PeerDigest.program:type_name -> bastion.v1.Program
-	6,  // 11: bastion.v1.PeerDigest.space:type_name -> bastion.v1.PeerSpace
-	9,  // 12: bastion.v1.PeerIdentity.founding:type_name -> bastion.v1.PeerFounding
-	4,  // 13: bastion.v1.PeerIdentity.silences:type_name -> bastion.v1.PeerSilence
-	8,  // 14: bastion.v1.PeerMembership.members:type_name -> bastion.v1.PeerMember
-	16, // 15: bastion.v1.PeerHistory.pasts:type_name -> bastion.v1.PeerPast
-	12, // 16: bastion.v1.PeerPosition.membership:type_name -> bastion.v1.PeerMembership
-	13, // 17: bastion.v1.PeerPosition.lease:type_name -> bastion.v1.PeerLease
-	9,  // 18: bastion.v1.PeerPosition.founding:type_name -> bastion.v1.PeerFounding
-	10, // 19: bastion.v1.PeerPosition.admissions:type_name -> bastion.v1.PeerAdmission
-	15, // 20: bastion.v1.PeerPosition.history:type_name -> bastion.v1.PeerHistory
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	20, // 8: bastion.v1.PeerMessage.slow:type_name -> bastion.v1.SlowEvidence
+	5,  // 9: bastion.v1.PeerMessage.digest:type_name -> bastion.v1.PeerDigest
+	21, // 10: bastion.v1.PeerMessage.addresses:type_name -> bastion.v1.Address
+	22, // 11: bastion.v1.PeerDigest.program:type_name -> bastion.v1.Program
+	6,  // 12: bastion.v1.PeerDigest.space:type_name -> bastion.v1.PeerSpace
+	9,  // 13: bastion.v1.PeerIdentity.founding:type_name -> bastion.v1.PeerFounding
+	4,  // 14: bastion.v1.PeerIdentity.silences:type_name -> bastion.v1.PeerSilence
+	8,  // 15: bastion.v1.PeerMembership.members:type_name -> bastion.v1.PeerMember
+	16, // 16: bastion.v1.PeerHistory.pasts:type_name -> bastion.v1.PeerPast
+	12, // 17: bastion.v1.PeerPosition.membership:type_name -> bastion.v1.PeerMembership
+	13, // 18: bastion.v1.PeerPosition.lease:type_name -> bastion.v1.PeerLease
+	9,  // 19: bastion.v1.PeerPosition.founding:type_name -> bastion.v1.PeerFounding
+	10, // 20: bastion.v1.PeerPosition.admissions:type_name -> bastion.v1.PeerAdmission
+	15, // 21: bastion.v1.PeerPosition.history:type_name -> bastion.v1.PeerHistory
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -2212,6 +2224,7 @@ func file_peer_proto_init() {
 	}
 	file_frame_proto_init()
 	file_log_proto_init()
+	file_question_proto_init()
 	file_request_proto_init()
 	file_peer_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}

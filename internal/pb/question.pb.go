@@ -686,10 +686,13 @@ type SlowWrites struct {
 	state                    protoimpl.MessageState `protogen:"open.v1"`
 	ChangesWaitingForCachers uint32                 `protobuf:"varint,1,opt,name=changes_waiting_for_cachers,json=changesWaitingForCachers,proto3" json:"changes_waiting_for_cachers,omitempty"`
 	ChangesWaitingForLog     uint32                 `protobuf:"varint,2,opt,name=changes_waiting_for_log,json=changesWaitingForLog,proto3" json:"changes_waiting_for_log,omitempty"`
-	Current                  []*SlowWrite           `protobuf:"bytes,3,rep,name=current,proto3" json:"current,omitempty"`                             // oldest first
-	Recent                   []*SlowWrite           `protobuf:"bytes,4,rep,name=recent,proto3" json:"recent,omitempty"`                               // the last few long ones that are over, newest first
-	MoreCurrent              bool                   `protobuf:"varint,5,opt,name=more_current,json=moreCurrent,proto3" json:"more_current,omitempty"` // that list has been cut short
-	MoreRecent               bool                   `protobuf:"varint,6,opt,name=more_recent,json=moreRecent,proto3" json:"more_recent,omitempty"`    // this master has had earlier ones too
+	Current                  []*SlowWrite           `protobuf:"bytes,3,rep,name=current,proto3" json:"current,omitempty"`                                  // oldest first
+	Recent                   []*SlowWrite           `protobuf:"bytes,4,rep,name=recent,proto3" json:"recent,omitempty"`                                    // the last few long ones that are over, newest first
+	MoreCurrent              bool                   `protobuf:"varint,5,opt,name=more_current,json=moreCurrent,proto3" json:"more_current,omitempty"`      // that list has been cut short
+	MoreRecent               bool                   `protobuf:"varint,6,opt,name=more_recent,json=moreRecent,proto3" json:"more_recent,omitempty"`         // there have been earlier ones too
+	RecentChanges            []*SlowChange          `protobuf:"bytes,7,rep,name=recent_changes,json=recentChanges,proto3" json:"recent_changes,omitempty"` // newest first
+	WorstChanges             []*SlowChange          `protobuf:"bytes,8,rep,name=worst_changes,json=worstChanges,proto3" json:"worst_changes,omitempty"`    // of the last day, slowest first; none is among recent_changes
+	Epoch                    uint64                 `protobuf:"varint,9,opt,name=epoch,proto3" json:"epoch,omitempty"`                                     // of the master that answers
 	unknownFields            protoimpl.UnknownFields
 	sizeCache                protoimpl.SizeCache
 }
@@ -766,6 +769,253 @@ func (x *SlowWrites) GetMoreRecent() bool {
 	return false
 }
 
+func (x *SlowWrites) GetRecentChanges() []*SlowChange {
+	if x != nil {
+		return x.RecentChanges
+	}
+	return nil
+}
+
+func (x *SlowWrites) GetWorstChanges() []*SlowChange {
+	if x != nil {
+		return x.WorstChanges
+	}
+	return nil
+}
+
+func (x *SlowWrites) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+// A SlowChange says how a change's time divided. It is the slowest of those that had one cause, and ended within a second.
+type SlowChange struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Epoch              uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`   // of the master that saw it
+	Number             uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"` // among that master's records
+	Master             string                 `protobuf:"bytes,3,opt,name=master,proto3" json:"master,omitempty"`  // that replica's name
+	Kind               string                 `protobuf:"bytes,4,opt,name=kind,proto3" json:"kind,omitempty"`      // write, acquire, release, close, quota, zookeeper or refusal
+	Name               string                 `protobuf:"bytes,5,opt,name=name,proto3" json:"name,omitempty"`      // of several, the last
+	Session            uint64                 `protobuf:"varint,6,opt,name=session,proto3" json:"session,omitempty"`
+	Principal          string                 `protobuf:"bytes,7,opt,name=principal,proto3" json:"principal,omitempty"`
+	WaitedSeconds      float64                `protobuf:"fixed64,8,opt,name=waited_seconds,json=waitedSeconds,proto3" json:"waited_seconds,omitempty"`
+	EndedSecondsAgo    float64                `protobuf:"fixed64,9,opt,name=ended_seconds_ago,json=endedSecondsAgo,proto3" json:"ended_seconds_ago,omitempty"`
+	Changes            uint32                 `protobuf:"varint,10,opt,name=changes,proto3" json:"changes,omitempty"`                                                    // that it stands for
+	Cause              string                 `protobuf:"bytes,11,opt,name=cause,proto3" json:"cause,omitempty"`                                                         // of the longest part
+	Parts              []*SlowChange_Part     `protobuf:"bytes,12,rep,name=parts,proto3" json:"parts,omitempty"`                                                         // in order, but for those under a millisecond
+	Invalidation       *SlowWrite             `protobuf:"bytes,13,opt,name=invalidation,proto3" json:"invalidation,omitempty"`                                           // the last slow one that it waited for
+	Refusal            string                 `protobuf:"bytes,14,opt,name=refusal,proto3" json:"refusal,omitempty"`                                                     // why it last had to be sent again
+	SlowestSyncSeconds float64                `protobuf:"fixed64,15,opt,name=slowest_sync_seconds,json=slowestSyncSeconds,proto3" json:"slowest_sync_seconds,omitempty"` // of the master's own log, while it was being committed
+	NewMaster          bool                   `protobuf:"varint,16,opt,name=new_master,json=newMaster,proto3" json:"new_master,omitempty"`                               // it came before that master took office, or within a few seconds
+	Unfinished         bool                   `protobuf:"varint,17,opt,name=unfinished,proto3" json:"unfinished,omitempty"`                                              // it was refused again, or its master was deposed
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *SlowChange) Reset() {
+	*x = SlowChange{}
+	mi := &file_question_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SlowChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SlowChange) ProtoMessage() {}
+
+func (x *SlowChange) ProtoReflect() protoreflect.Message {
+	mi := &file_question_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SlowChange.ProtoReflect.Descriptor instead.
+func (*SlowChange) Descriptor() ([]byte, []int) {
+	return file_question_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *SlowChange) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *SlowChange) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *SlowChange) GetMaster() string {
+	if x != nil {
+		return x.Master
+	}
+	return ""
+}
+
+func (x *SlowChange) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *SlowChange) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SlowChange) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *SlowChange) GetPrincipal() string {
+	if x != nil {
+		return x.Principal
+	}
+	return ""
+}
+
+func (x *SlowChange) GetWaitedSeconds() float64 {
+	if x != nil {
+		return x.WaitedSeconds
+	}
+	return 0
+}
+
+func (x *SlowChange) GetEndedSecondsAgo() float64 {
+	if x != nil {
+		return x.EndedSecondsAgo
+	}
+	return 0
+}
+
+func (x *SlowChange) GetChanges() uint32 {
+	if x != nil {
+		return x.Changes
+	}
+	return 0
+}
+
+func (x *SlowChange) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+func (x *SlowChange) GetParts() []*SlowChange_Part {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+func (x *SlowChange) GetInvalidation() *SlowWrite {
+	if x != nil {
+		return x.Invalidation
+	}
+	return nil
+}
+
+func (x *SlowChange) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
+func (x *SlowChange) GetSlowestSyncSeconds() float64 {
+	if x != nil {
+		return x.SlowestSyncSeconds
+	}
+	return 0
+}
+
+func (x *SlowChange) GetNewMaster() bool {
+	if x != nil {
+		return x.NewMaster
+	}
+	return false
+}
+
+func (x *SlowChange) GetUnfinished() bool {
+	if x != nil {
+		return x.Unfinished
+	}
+	return false
+}
+
+// SlowEvidence is what one replica tells another of what masters have seen.
+type SlowEvidence struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Invalidations []*SlowWrite           `protobuf:"bytes,1,rep,name=invalidations,proto3" json:"invalidations,omitempty"`
+	Changes       []*SlowChange          `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SlowEvidence) Reset() {
+	*x = SlowEvidence{}
+	mi := &file_question_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SlowEvidence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SlowEvidence) ProtoMessage() {}
+
+func (x *SlowEvidence) ProtoReflect() protoreflect.Message {
+	mi := &file_question_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SlowEvidence.ProtoReflect.Descriptor instead.
+func (*SlowEvidence) Descriptor() ([]byte, []int) {
+	return file_question_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *SlowEvidence) GetInvalidations() []*SlowWrite {
+	if x != nil {
+		return x.Invalidations
+	}
+	return nil
+}
+
+func (x *SlowEvidence) GetChanges() []*SlowChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
 // A SlowWrite is the wait of the changes to one name for those who cache it.
 type SlowWrite struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -779,14 +1029,17 @@ type SlowWrite struct {
 	Lapsed          bool                   `protobuf:"varint,7,opt,name=lapsed,proto3" json:"lapsed,omitempty"` // that last one never answered
 	// If the cachers were too many to list: the addresses of the proxies that have not acknowledged, or of the last that was waited for.
 	// One is empty if it is not known, as for a replica's own.
-	Proxies       []string `protobuf:"bytes,9,rep,name=proxies,proto3" json:"proxies,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Proxies          []string `protobuf:"bytes,9,rep,name=proxies,proto3" json:"proxies,omitempty"`
+	Epoch            uint64   `protobuf:"varint,10,opt,name=epoch,proto3" json:"epoch,omitempty"`                                                // of the master that saw it
+	Number           uint64   `protobuf:"varint,11,opt,name=number,proto3" json:"number,omitempty"`                                              // among that master's records, once it is over
+	InheritedSeconds float64  `protobuf:"fixed64,12,opt,name=inherited_seconds,json=inheritedSeconds,proto3" json:"inherited_seconds,omitempty"` // of waited_seconds, about so many were under earlier masters
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SlowWrite) Reset() {
 	*x = SlowWrite{}
-	mi := &file_question_proto_msgTypes[10]
+	mi := &file_question_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -798,7 +1051,7 @@ func (x *SlowWrite) String() string {
 func (*SlowWrite) ProtoMessage() {}
 
 func (x *SlowWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_question_proto_msgTypes[10]
+	mi := &file_question_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -811,7 +1064,7 @@ func (x *SlowWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowWrite.ProtoReflect.Descriptor instead.
 func (*SlowWrite) Descriptor() ([]byte, []int) {
-	return file_question_proto_rawDescGZIP(), []int{10}
+	return file_question_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SlowWrite) GetName() string {
@@ -877,6 +1130,27 @@ func (x *SlowWrite) GetProxies() []string {
 	return nil
 }
 
+func (x *SlowWrite) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *SlowWrite) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *SlowWrite) GetInheritedSeconds() float64 {
+	if x != nil {
+		return x.InheritedSeconds
+	}
+	return 0
+}
+
 // Busiest is estimated from a sample of about the last ten seconds. Reads are
 // those that reach the master: a hit in a client's cache does not.
 type Busiest struct {
@@ -891,7 +1165,7 @@ type Busiest struct {
 
 func (x *Busiest) Reset() {
 	*x = Busiest{}
-	mi := &file_question_proto_msgTypes[11]
+	mi := &file_question_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -903,7 +1177,7 @@ func (x *Busiest) String() string {
 func (*Busiest) ProtoMessage() {}
 
 func (x *Busiest) ProtoReflect() protoreflect.Message {
-	mi := &file_question_proto_msgTypes[11]
+	mi := &file_question_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -916,7 +1190,7 @@ func (x *Busiest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Busiest.ProtoReflect.Descriptor instead.
 func (*Busiest) Descriptor() ([]byte, []int) {
-	return file_question_proto_rawDescGZIP(), []int{11}
+	return file_question_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Busiest) GetFilesChanged() []*Busiest_Rate {
@@ -961,7 +1235,7 @@ type CellStats struct {
 
 func (x *CellStats) Reset() {
 	*x = CellStats{}
-	mi := &file_question_proto_msgTypes[12]
+	mi := &file_question_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +1247,7 @@ func (x *CellStats) String() string {
 func (*CellStats) ProtoMessage() {}
 
 func (x *CellStats) ProtoReflect() protoreflect.Message {
-	mi := &file_question_proto_msgTypes[12]
+	mi := &file_question_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +1260,7 @@ func (x *CellStats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellStats.ProtoReflect.Descriptor instead.
 func (*CellStats) Descriptor() ([]byte, []int) {
-	return file_question_proto_rawDescGZIP(), []int{12}
+	return file_question_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CellStats) GetEpoch() uint64 {
@@ -1024,6 +1298,58 @@ func (x *CellStats) GetSeconds() []*CellStats_Second {
 	return nil
 }
 
+type SlowChange_Part struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cause         string                 `protobuf:"bytes,1,opt,name=cause,proto3" json:"cause,omitempty"` // docs/operations.md lists them
+	Seconds       float64                `protobuf:"fixed64,2,opt,name=seconds,proto3" json:"seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SlowChange_Part) Reset() {
+	*x = SlowChange_Part{}
+	mi := &file_question_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SlowChange_Part) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SlowChange_Part) ProtoMessage() {}
+
+func (x *SlowChange_Part) ProtoReflect() protoreflect.Message {
+	mi := &file_question_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SlowChange_Part.ProtoReflect.Descriptor instead.
+func (*SlowChange_Part) Descriptor() ([]byte, []int) {
+	return file_question_proto_rawDescGZIP(), []int{10, 0}
+}
+
+func (x *SlowChange_Part) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+func (x *SlowChange_Part) GetSeconds() float64 {
+	if x != nil {
+		return x.Seconds
+	}
+	return 0
+}
+
 type SlowWrite_Cacher struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Session         *SessionSummary        `protobuf:"bytes,1,opt,name=session,proto3" json:"session,omitempty"`
@@ -1034,7 +1360,7 @@ type SlowWrite_Cacher struct {
 
 func (x *SlowWrite_Cacher) Reset() {
 	*x = SlowWrite_Cacher{}
-	mi := &file_question_proto_msgTypes[13]
+	mi := &file_question_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1372,7 @@ func (x *SlowWrite_Cacher) String() string {
 func (*SlowWrite_Cacher) ProtoMessage() {}
 
 func (x *SlowWrite_Cacher) ProtoReflect() protoreflect.Message {
-	mi := &file_question_proto_msgTypes[13]
+	mi := &file_question_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1385,7 @@ func (x *SlowWrite_Cacher) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowWrite_Cacher.ProtoReflect.Descriptor instead.
 func (*SlowWrite_Cacher) Descriptor() ([]byte, []int) {
-	return file_question_proto_rawDescGZIP(), []int{10, 0}
+	return file_question_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *SlowWrite_Cacher) GetSession() *SessionSummary {
@@ -1086,7 +1412,7 @@ type Busiest_Rate struct {
 
 func (x *Busiest_Rate) Reset() {
 	*x = Busiest_Rate{}
-	mi := &file_question_proto_msgTypes[14]
+	mi := &file_question_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1424,7 @@ func (x *Busiest_Rate) String() string {
 func (*Busiest_Rate) ProtoMessage() {}
 
 func (x *Busiest_Rate) ProtoReflect() protoreflect.Message {
-	mi := &file_question_proto_msgTypes[14]
+	mi := &file_question_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1437,7 @@ func (x *Busiest_Rate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Busiest_Rate.ProtoReflect.Descriptor instead.
 func (*Busiest_Rate) Descriptor() ([]byte, []int) {
-	return file_question_proto_rawDescGZIP(), []int{11, 0}
+	return file_question_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *Busiest_Rate) GetName() string {
@@ -1142,7 +1468,7 @@ type CellStats_Second struct {
 
 func (x *CellStats_Second) Reset() {
 	*x = CellStats_Second{}
-	mi := &file_question_proto_msgTypes[15]
+	mi := &file_question_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1480,7 @@ func (x *CellStats_Second) String() string {
 func (*CellStats_Second) ProtoMessage() {}
 
 func (x *CellStats_Second) ProtoReflect() protoreflect.Message {
-	mi := &file_question_proto_msgTypes[15]
+	mi := &file_question_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1493,7 @@ func (x *CellStats_Second) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellStats_Second.ProtoReflect.Descriptor instead.
 func (*CellStats_Second) Descriptor() ([]byte, []int) {
-	return file_question_proto_rawDescGZIP(), []int{12, 0}
+	return file_question_proto_rawDescGZIP(), []int{14, 0}
 }
 
 func (x *CellStats_Second) GetChanges() uint32 {
@@ -1265,7 +1591,7 @@ const file_question_proto_rawDesc = "" +
 	"\x05first\x18\x03 \x01(\bR\x05first\"Y\n" +
 	"\vSessionList\x126\n" +
 	"\bsessions\x18\x01 \x03(\v2\x1a.bastion.v1.SessionSummaryR\bsessions\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"\xa6\x02\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"\xb8\x03\n" +
 	"\n" +
 	"SlowWrites\x12=\n" +
 	"\x1bchanges_waiting_for_cachers\x18\x01 \x01(\rR\x18changesWaitingForCachers\x125\n" +
@@ -1274,7 +1600,39 @@ const file_question_proto_rawDesc = "" +
 	"\x06recent\x18\x04 \x03(\v2\x15.bastion.v1.SlowWriteR\x06recent\x12!\n" +
 	"\fmore_current\x18\x05 \x01(\bR\vmoreCurrent\x12\x1f\n" +
 	"\vmore_recent\x18\x06 \x01(\bR\n" +
-	"moreRecent\"\x9b\x03\n" +
+	"moreRecent\x12=\n" +
+	"\x0erecent_changes\x18\a \x03(\v2\x16.bastion.v1.SlowChangeR\rrecentChanges\x12;\n" +
+	"\rworst_changes\x18\b \x03(\v2\x16.bastion.v1.SlowChangeR\fworstChanges\x12\x14\n" +
+	"\x05epoch\x18\t \x01(\x04R\x05epoch\"\xe6\x04\n" +
+	"\n" +
+	"SlowChange\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x16\n" +
+	"\x06master\x18\x03 \x01(\tR\x06master\x12\x12\n" +
+	"\x04kind\x18\x04 \x01(\tR\x04kind\x12\x12\n" +
+	"\x04name\x18\x05 \x01(\tR\x04name\x12\x18\n" +
+	"\asession\x18\x06 \x01(\x04R\asession\x12\x1c\n" +
+	"\tprincipal\x18\a \x01(\tR\tprincipal\x12%\n" +
+	"\x0ewaited_seconds\x18\b \x01(\x01R\rwaitedSeconds\x12*\n" +
+	"\x11ended_seconds_ago\x18\t \x01(\x01R\x0fendedSecondsAgo\x12\x18\n" +
+	"\achanges\x18\n" +
+	" \x01(\rR\achanges\x12\x14\n" +
+	"\x05cause\x18\v \x01(\tR\x05cause\x121\n" +
+	"\x05parts\x18\f \x03(\v2\x1b.bastion.v1.SlowChange.PartR\x05parts\x129\n" +
+	"\finvalidation\x18\r \x01(\v2\x15.bastion.v1.SlowWriteR\finvalidation\x12\x18\n" +
+	"\arefusal\x18\x0e \x01(\tR\arefusal\x120\n" +
+	"\x14slowest_sync_seconds\x18\x0f \x01(\x01R\x12slowestSyncSeconds\x12\x1d\n" +
+	"\n" +
+	"new_master\x18\x10 \x01(\bR\tnewMaster\x12\x1e\n" +
+	"\n" +
+	"unfinished\x18\x11 \x01(\bR\n" +
+	"unfinished\x1a6\n" +
+	"\x04Part\x12\x14\n" +
+	"\x05cause\x18\x01 \x01(\tR\x05cause\x12\x18\n" +
+	"\aseconds\x18\x02 \x01(\x01R\aseconds\"}\n" +
+	"\fSlowEvidence\x12;\n" +
+	"\rinvalidations\x18\x01 \x03(\v2\x15.bastion.v1.SlowWriteR\rinvalidations\x120\n" +
+	"\achanges\x18\x02 \x03(\v2\x16.bastion.v1.SlowChangeR\achanges\"\xf6\x03\n" +
 	"\tSlowWrite\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0ewaited_seconds\x18\x02 \x01(\x01R\rwaitedSeconds\x12\x18\n" +
@@ -1285,7 +1643,11 @@ const file_question_proto_rawDesc = "" +
 	"\acachers\x18\x05 \x03(\v2\x1c.bastion.v1.SlowWrite.CacherR\acachers\x12*\n" +
 	"\x11ended_seconds_ago\x18\x06 \x01(\x01R\x0fendedSecondsAgo\x12\x16\n" +
 	"\x06lapsed\x18\a \x01(\bR\x06lapsed\x12\x18\n" +
-	"\aproxies\x18\t \x03(\tR\aproxies\x1aj\n" +
+	"\aproxies\x18\t \x03(\tR\aproxies\x12\x14\n" +
+	"\x05epoch\x18\n" +
+	" \x01(\x04R\x05epoch\x12\x16\n" +
+	"\x06number\x18\v \x01(\x04R\x06number\x12+\n" +
+	"\x11inherited_seconds\x18\f \x01(\x01R\x10inheritedSeconds\x1aj\n" +
 	"\x06Cacher\x124\n" +
 	"\asession\x18\x01 \x01(\v2\x1a.bastion.v1.SessionSummaryR\asession\x12*\n" +
 	"\x11lapses_in_seconds\x18\x02 \x01(\x01R\x0flapsesInSeconds\"\xd0\x02\n" +
@@ -1324,7 +1686,7 @@ func file_question_proto_rawDescGZIP() []byte {
 	return file_question_proto_rawDescData
 }
 
-var file_question_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_question_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_question_proto_goTypes = []any{
 	(*Question)(nil),         // 0: bastion.v1.Question
 	(*Diagnostics)(nil),      // 1: bastion.v1.Diagnostics
@@ -1336,12 +1698,15 @@ var file_question_proto_goTypes = []any{
 	(*SessionPage)(nil),      // 7: bastion.v1.SessionPage
 	(*SessionList)(nil),      // 8: bastion.v1.SessionList
 	(*SlowWrites)(nil),       // 9: bastion.v1.SlowWrites
-	(*SlowWrite)(nil),        // 10: bastion.v1.SlowWrite
-	(*Busiest)(nil),          // 11: bastion.v1.Busiest
-	(*CellStats)(nil),        // 12: bastion.v1.CellStats
-	(*SlowWrite_Cacher)(nil), // 13: bastion.v1.SlowWrite.Cacher
-	(*Busiest_Rate)(nil),     // 14: bastion.v1.Busiest.Rate
-	(*CellStats_Second)(nil), // 15: bastion.v1.CellStats.Second
+	(*SlowChange)(nil),       // 10: bastion.v1.SlowChange
+	(*SlowEvidence)(nil),     // 11: bastion.v1.SlowEvidence
+	(*SlowWrite)(nil),        // 12: bastion.v1.SlowWrite
+	(*Busiest)(nil),          // 13: bastion.v1.Busiest
+	(*CellStats)(nil),        // 14: bastion.v1.CellStats
+	(*SlowChange_Part)(nil),  // 15: bastion.v1.SlowChange.Part
+	(*SlowWrite_Cacher)(nil), // 16: bastion.v1.SlowWrite.Cacher
+	(*Busiest_Rate)(nil),     // 17: bastion.v1.Busiest.Rate
+	(*CellStats_Second)(nil), // 18: bastion.v1.CellStats.Second
 }
 var file_question_proto_depIdxs = []int32{
 	6,  // 0: bastion.v1.Question.sessions:type_name -> bastion.v1.SessionCursor
@@ -1349,8 +1714,8 @@ var file_question_proto_depIdxs = []int32{
 	5,  // 2: bastion.v1.Diagnostics.session:type_name -> bastion.v1.SessionDetail
 	7,  // 3: bastion.v1.Diagnostics.sessions:type_name -> bastion.v1.SessionPage
 	9,  // 4: bastion.v1.Diagnostics.slow_writes:type_name -> bastion.v1.SlowWrites
-	11, // 5: bastion.v1.Diagnostics.busiest:type_name -> bastion.v1.Busiest
-	12, // 6: bastion.v1.Diagnostics.stats:type_name -> bastion.v1.CellStats
+	13, // 5: bastion.v1.Diagnostics.busiest:type_name -> bastion.v1.Busiest
+	14, // 6: bastion.v1.Diagnostics.stats:type_name -> bastion.v1.CellStats
 	2,  // 7: bastion.v1.LockClaim.session:type_name -> bastion.v1.SessionSummary
 	3,  // 8: bastion.v1.LockClaims.claims:type_name -> bastion.v1.LockClaim
 	2,  // 9: bastion.v1.SessionDetail.session:type_name -> bastion.v1.SessionSummary
@@ -1358,20 +1723,26 @@ var file_question_proto_depIdxs = []int32{
 	2,  // 11: bastion.v1.SessionPage.sessions:type_name -> bastion.v1.SessionSummary
 	6,  // 12: bastion.v1.SessionPage.next:type_name -> bastion.v1.SessionCursor
 	2,  // 13: bastion.v1.SessionList.sessions:type_name -> bastion.v1.SessionSummary
-	10, // 14: bastion.v1.SlowWrites.current:type_name -> bastion.v1.SlowWrite
-	10, // 15: bastion.v1.SlowWrites.recent:type_name -> bastion.v1.SlowWrite
-	13, // 16: bastion.v1.SlowWrite.cachers:type_name -> bastion.v1.SlowWrite.Cacher
-	14, // 17: bastion.v1.Busiest.files_changed:type_name -> bastion.v1.Busiest.Rate
-	14, // 18: bastion.v1.Busiest.files_read:type_name -> bastion.v1.Busiest.Rate
-	14, // 19: bastion.v1.Busiest.principals_changing:type_name -> bastion.v1.Busiest.Rate
-	14, // 20: bastion.v1.Busiest.principals_reading:type_name -> bastion.v1.Busiest.Rate
-	15, // 21: bastion.v1.CellStats.seconds:type_name -> bastion.v1.CellStats.Second
-	2,  // 22: bastion.v1.SlowWrite.Cacher.session:type_name -> bastion.v1.SessionSummary
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	12, // 14: bastion.v1.SlowWrites.current:type_name -> bastion.v1.SlowWrite
+	12, // 15: bastion.v1.SlowWrites.recent:type_name -> bastion.v1.SlowWrite
+	10, // 16: bastion.v1.SlowWrites.recent_changes:type_name -> bastion.v1.SlowChange
+	10, // 17: bastion.v1.SlowWrites.worst_changes:type_name -> bastion.v1.SlowChange
+	15, // 18: bastion.v1.SlowChange.parts:type_name -> bastion.v1.SlowChange.Part
+	12, // 19: bastion.v1.SlowChange.invalidation:type_name -> bastion.v1.SlowWrite
+	12, // 20: bastion.v1.SlowEvidence.invalidations:type_name -> bastion.v1.SlowWrite
+	10, // 21: bastion.v1.SlowEvidence.changes:type_name -> bastion.v1.SlowChange
+	16, // 22: bastion.v1.SlowWrite.cachers:type_name -> bastion.v1.SlowWrite.Cacher
+	17, // 23: bastion.v1.Busiest.files_changed:type_name -> bastion.v1.Busiest.Rate
+	17, // 24: bastion.v1.Busiest.files_read:type_name -> bastion.v1.Busiest.Rate
+	17, // 25: bastion.v1.Busiest.principals_changing:type_name -> bastion.v1.Busiest.Rate
+	17, // 26: bastion.v1.Busiest.principals_reading:type_name -> bastion.v1.Busiest.Rate
+	18, // 27: bastion.v1.CellStats.seconds:type_name -> bastion.v1.CellStats.Second
+	2,  // 28: bastion.v1.SlowWrite.Cacher.session:type_name -> bastion.v1.SessionSummary
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_question_proto_init() }
@@ -1385,7 +1756,7 @@ func file_question_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_question_proto_rawDesc), len(file_question_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

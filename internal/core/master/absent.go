@@ -102,7 +102,7 @@ func (rd *reader) readWithoutInterest(now clock.Instant, sess *state.Session, r 
 // dropInterestsWithoutRight takes an invalidation that has just ended, before its changes go to the log. No copy
 // of the name is left, and none is made until those are applied (C3), so any interest in it may go with them.
 func (m *Master) dropInterestsWithoutRight(slow slowInvalidation) {
-	if slow.changes == 0 || state.IsRevocation(slow.name) || m.state.Lookup(slow.name).Version() != 0 {
+	if len(slow.changes) == 0 || state.IsRevocation(slow.name) || m.state.Lookup(slow.name).Version() != 0 {
 		return
 	}
 	left := maxTurnCachers

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/master/lease"
+	"github.com/tallowmere/bastion/internal/core/master/slow"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -31,9 +32,8 @@ type diagnostics struct {
 
 	stats     statsRecorder
 	busiest   busiest
-	slow      []pastSlowWrite // oldest first
-	slowCount int             // with those that have been dropped from it
-	questions int             // in this turn
+	tracer    changeTracer
+	questions int // in this turn
 
 	proxyAddrs map[uint64]string // by id
 }
@@ -43,6 +43,7 @@ func newDiagnostics(now clock.Instant, epoch uint64, st *state.State, sessions *
 		epoch: epoch, state: st, sessions: sessions,
 		stats:   statsRecorder{Stats: &Stats{}, secondAt: now.Add(time.Second)},
 		busiest: busiest{decayedAt: now},
+		tracer:  changeTracer{log: slow.NewLog("", nil)},
 	}
 }
 
@@ -125,7 +126,7 @@ func (d *diagnostics) summary(now clock.Instant, sess *state.Session) *pb.Sessio
 	return s
 }
 
-func seconds(d time.Duration) float64 { return float64(d.Milliseconds()) / 1000 }
+func seconds(d time.Duration) float64 { return slow.Seconds(d) }
 
 func (d *diagnostics) lockClaims(now clock.Instant, path string) (*pb.LockClaims, *pb.Error) {
 	lock, err := d.state.Locks.Claims(path, maxListed)

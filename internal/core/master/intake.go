@@ -25,6 +25,7 @@ type intake struct {
 	admission   *admission
 	restore     *restoreWait
 	busiest     *busiest
+	tracer      *changeTracer
 	results     *results
 
 	calls      shard.Queue[linkCall]

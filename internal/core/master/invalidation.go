@@ -2,9 +2,11 @@ package master
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/master/lease"
+	"github.com/tallowmere/bastion/internal/core/master/slow"
 	"github.com/tallowmere/bastion/internal/core/master/wide"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -28,6 +30,7 @@ type invalidation struct {
 
 	declared       bool          // to the log (F5)
 	inheritedUntil clock.Instant // when the wait of an earlier master ends; zero unless this is one
+	inheritedFor   time.Duration // about how long that had lasted, for operators
 }
 
 func (inv *invalidation) open() bool { return inv != nil && (len(inv.Cachers) > 0 || inv.wide != nil) }
@@ -116,8 +119,8 @@ func (iv *invalidator) countEnd(now clock.Instant, inv *invalidation, last *stat
 	if timedOut {
 		iv.stats.InvalidationsTimedOut++
 	}
-	if took := now.Sub(inv.began); took >= slowAfter {
-		iv.ready.slow = append(iv.ready.slow, slowInvalidation{inv.Message.Name, took, len(inv.blocked), last, timedOut, inv.wide.Awaited()})
+	if took := now.Sub(inv.began); took >= slow.Threshold {
+		iv.ready.slow = append(iv.ready.slow, slowInvalidation{inv.Message.Name, took, inv.inheritedFor, inv.blocked, last, timedOut, inv.wide.Awaited()})
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/master/slow"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -69,6 +70,9 @@ func (s *scheduler) release(now clock.Instant) []*change {
 	s.reset()
 	s.sessions.release(now, func(ch *change) { s.addToPrincipal(now, ch) })
 	s.principals.release(now, func(ch *change) { s.ready = append(s.ready, ch) })
+	for _, ch := range s.ready {
+		ch.trace.Lap(now, slow.Share)
+	}
 	return s.ready
 }
 

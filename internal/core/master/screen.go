@@ -56,5 +56,6 @@ func screenChange(call *pb.Call) *clientChange {
 	}
 	ch := &clientChange{own: pb.Command{Session: call.Session, Request: r.Id, Change: r.Change}}
 	ch.change = change{command: &ch.own, checksum: r.Checksum, size: commandWeight(&ch.own)}
+	ch.trace.Start(call)
 	return ch
 }

@@ -1,55 +1,50 @@
 package master
 
 import (
-	"slices"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/master/slow"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
 const (
-	// An invalidation that lasts slowAfter is remembered, since it is over within a cache
-	// lease: sooner than anybody can ask about it.
-	slowAfter     = 100 * time.Millisecond
-	maxSlowWrites = 32 // current, and as many recent
-	maxNamed      = 8  // cachers for each
+	maxSlowWrites = slow.MaxRecent // current, and as many recent
+	maxNamed      = 8              // cachers for each
 	// maxCounted bounds the cachers of one invalidation that a question looks at.
 	maxCounted = 1 << 15
 	// maxProxyAddrs bounds those that are remembered. Past it all are forgotten, and the living soon announce themselves again.
 	maxProxyAddrs = 4096
 )
 
-// A slowInvalidation is one that has just ended, after slowAfter or more.
+// A slowInvalidation is one that has just ended, after slow.Threshold or more.
 type slowInvalidation struct {
-	name     string
-	took     time.Duration
-	changes  int            // that waited for it
-	last     *state.Session // the last cacher that it waited for; nil if no proxy has said
-	timedOut bool           // that one never acknowledged
-	proxies  []uint64       // the last that it waited for, if it was wide
-}
-
-// A pastSlowWrite is a slowInvalidation as an operator is told of it.
-type pastSlowWrite struct {
-	*pb.SlowWrite
-	ended clock.Instant
+	name      string
+	took      time.Duration
+	inherited time.Duration  // before that, under earlier masters
+	changes   []*change      // that waited for it
+	last      *state.Session // the last cacher that it waited for; nil if no proxy has said
+	timedOut  bool           // that one never acknowledged
+	proxies   []uint64       // the last that it waited for, if it was wide
 }
 
 func (d *diagnostics) noteSlow(now clock.Instant, s slowInvalidation) {
-	h := &pb.SlowWrite{Name: s.name, WaitedSeconds: seconds(s.took), Changes: uint32(s.changes), Lapsed: s.timedOut}
+	h := &pb.SlowWrite{Name: s.name, WaitedSeconds: seconds(s.inherited + s.took), Changes: uint32(len(s.changes)), Lapsed: s.timedOut}
+	h.InheritedSeconds = seconds(s.inherited)
 	h.Proxies = d.addrsOf(s.proxies)
 	if s.last != nil {
 		h.Cachers = []*pb.SlowWrite_Cacher{{Session: d.summary(now, s.last)}}
 	}
-	d.slowCount++
-	d.slow = append(d.slow[max(len(d.slow)-maxSlowWrites+1, 0):], pastSlowWrite{h, now})
+	d.tracer.log.NoteInvalidation(now, h)
+	for i, ch := range s.changes {
+		ch.trace.WaitedFor(h, i > 0)
+	}
 }
 
-// slowWrites lists those of the active invalidations that are open, and the recent ones that were slow.
+// slowWrites lists those of the active invalidations that are open, and what has been slow.
 func (d *diagnostics) slowWrites(now clock.Instant, active []*invalidation) *pb.SlowWrites {
-	found := &pb.SlowWrites{MoreRecent: d.slowCount > len(d.slow)}
+	found := d.tracer.log.Report(now)
 	for _, inv := range active {
 		if !inv.open() {
 			continue
@@ -60,17 +55,13 @@ func (d *diagnostics) slowWrites(now clock.Instant, active []*invalidation) *pb.
 		}
 		found.Current = append(found.Current, d.slowWrite(now, inv))
 	}
-	for _, h := range slices.Backward(d.slow) {
-		found.Recent = append(found.Recent, &pb.SlowWrite{
-			Name: h.Name, WaitedSeconds: h.WaitedSeconds, Changes: h.Changes, Cachers: h.Cachers, Lapsed: h.Lapsed,
-			EndedSecondsAgo: seconds(now.Sub(h.ended)), Proxies: h.Proxies,
-		})
-	}
 	return found
 }
 
 func (d *diagnostics) slowWrite(now clock.Instant, inv *invalidation) *pb.SlowWrite {
-	h := &pb.SlowWrite{Name: inv.Message.Name, WaitedSeconds: seconds(now.Sub(inv.began)), Changes: uint32(len(inv.blocked))}
+	h := &pb.SlowWrite{Name: inv.Message.Name, WaitedSeconds: seconds(inv.inheritedFor + now.Sub(inv.began)), Changes: uint32(len(inv.blocked))}
+	h.Epoch = d.epoch
+	h.InheritedSeconds = seconds(inv.inheritedFor)
 	h.Proxies = d.addrsOf(inv.wide.Awaited())
 	h.MoreSilent = len(inv.Cachers) > maxCounted
 	// From the end, where there is always one that has not answered.

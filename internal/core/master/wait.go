@@ -80,10 +80,17 @@ func (iv *invalidator) inherit(now clock.Instant, waits []state.Wait) {
 		w.invalidation = iv.start(now, wait.Name, until)
 		if w.invalidation != nil {
 			w.invalidation.inheritedUntil = until
+			w.invalidation.inheritedFor = iv.lengthSoFar(now, wait)
 			w.invalidation.declared = true
 		}
 		iv.keepHistory(now, w)
 	}
+}
+
+// lengthSoFar works out how long a wait has lasted from its end, which is a cache lease after it was first declared.
+func (iv *invalidator) lengthSoFar(now clock.Instant, wait state.Wait) time.Duration {
+	lease := time.Duration(iv.state.Leases().GetCache())
+	return max(lease+lease/declareAfter-wait.Until.Sub(now), 0)
 }
 
 // restOf returns what is left of a wait, as it is declared: zero would mean a whole cache lease.

@@ -96,6 +96,9 @@ func (n *Node) applyCommitted() {
 		rd = n.consensus.ReadyWith(n.now, 1) // so that the next can be planned meanwhile
 	}
 	n.carryOut(rd)
+	if n.master != nil {
+		n.master.NoteCommitted(n.committedAt)
+	}
 	changesState := func(e consensus.Entry) bool { return e.Data != nil }
 	if slices.ContainsFunc(rd.Committed, changesState) && n.serving(n.now) {
 		n.beginPoll(n.now, false) // first, so that the followers apply them while we do

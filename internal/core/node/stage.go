@@ -15,6 +15,7 @@ import (
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/consensus"
 	"github.com/tallowmere/bastion/internal/core/master"
+	"github.com/tallowmere/bastion/internal/core/master/slow"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/version"
 )
@@ -33,7 +34,8 @@ type ConsensusStage struct {
 	halted          error         // why the node has stopped for good, if it has
 
 	consensus    *consensus.Node
-	hasCommitted bool // entries wait to be applied
+	hasCommitted bool          // entries wait to be applied
+	committedAt  clock.Instant // since when, for operators
 	lists        addressLists
 	heartbeat    lastHeartbeat
 	sums         sumHistory
@@ -42,6 +44,9 @@ type ConsensusStage struct {
 	office office // zero unless the node has a master
 	polls  poller // likewise
 	outbox outbox // likewise
+
+	slow    *slow.Log
+	replies slow.Replies // in the outbox
 
 	unseen stageNews
 }
@@ -200,6 +205,9 @@ func (c *ConsensusStage) carryOut(rd consensus.Ready) {
 	}
 	for _, text := range rd.Warnings {
 		c.out.Warn(text)
+	}
+	if !c.hasCommitted {
+		c.committedAt = c.now
 	}
 	c.hasCommitted = rd.More
 	news := &c.unseen

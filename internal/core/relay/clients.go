@@ -72,12 +72,13 @@ type client struct {
 // A call is a request that has not been answered.
 type call struct {
 	*pb.Request
-	size     int
-	charge   share.Charge // for that size
-	queuedAt clock.Instant
-	readWait time.Duration // before that; only a large change has it
-	sent     bool          // to any master
-	cached   *pb.Answer    // what the master has been told that the contentCache has
+	size          int
+	charge        share.Charge // for that size
+	queuedAt      clock.Instant
+	readWait      time.Duration // before that; only a large change has it
+	sent          bool          // to any master
+	earlierMillis uint32        // for which it waited before this uplink, for operators
+	cached        *pb.Answer    // what the master has been told that the contentCache has
 
 	arrivedAt event
 	shared    *sharedRead // nil unless other reads may wait for its answer
@@ -251,3 +252,18 @@ func (c *client) removeCall(k *call) {
 	}
 	k.charge.Release()
 }
+
+// message returns a client's call as the master is sent it.
+func (k *call) message(now clock.Instant, c *client) *pb.Call {
+	m := &pb.Call{
+		Client: uint64(c.id), Session: c.token, Request: k.Request,
+		CachedVersion: k.cached.GetVersion(), Others: k.others, Waited: int64(k.waited()), Packed: k.Read.GetPacked(),
+	}
+	if k.Change != nil {
+		m.QueuedMillis = millis(k.readWait + now.Sub(k.queuedAt))
+		m.EarlierMillis = k.earlierMillis
+	}
+	return m
+}
+
+func millis(d time.Duration) uint32 { return uint32(max(d.Milliseconds(), 0)) }

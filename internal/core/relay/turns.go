@@ -292,7 +292,7 @@ func (u *uplink) takeCalls(now clock.Instant, q *callQueue, contents *contentCac
 				u.largeChanges.Charge(now, c.principal.GetName(), share.Cost(k.size, largePerSecond))
 			}
 			k.sent, q.queuedAt = true, k.queuedAt
-			calls = append(calls, &pb.Call{Client: uint64(c.id), Session: c.token, Request: k.Request, CachedVersion: k.cached.GetVersion(), Others: k.others, Waited: int64(k.waited()), Packed: k.Read.GetPacked()})
+			calls = append(calls, k.message(now, c))
 			size += k.size
 			if isLarge {
 				u.large.noteSent(c.principal.GetName(), q.inflight, k.size)

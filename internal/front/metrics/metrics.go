@@ -16,6 +16,7 @@ import (
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/master/slow"
 	"github.com/tallowmere/bastion/internal/core/relay"
 	"github.com/tallowmere/bastion/internal/net/fair"
 	"github.com/tallowmere/bastion/internal/net/wire"
@@ -67,6 +68,7 @@ func (s Source) Collect(ch chan<- prometheus.Metric) {
 		out.space(v)
 		out.master(v)
 		out.slowestSyncs(r)
+		out.slowChanges(r.SlowChanges())
 		gauge(out, "replica_has_witness", "Whether this replica has a witness, without which a restart of its process is like one of its machine.", oneIf(r.HasWitness()))
 		out.counter("replica_backups_sent_total", "Backups that this replica has sent, and that their callers have verified and saved.", r.BackupsSent())
 		history := r.HistoryStats()
@@ -236,5 +238,11 @@ func (out scrape) master(v *replica.Metrics) {
 	b := v.Backlog
 	for pool, used := range map[string]int{"changes": b.ChangeBytes, "reserve": b.ReserveBytes, "reads": b.ReadBytes, "fetches": b.FetchBytes} {
 		gauge(out, "master_pool_bytes", "Memory held for calls that are not yet answered.", used, "pool", pool)
+	}
+}
+
+func (out scrape) slowChanges(counts slow.Counts) {
+	for cause := range slow.Causes {
+		out.counter("master_slow_changes_total", "Changes that took 100 ms or more, by what they waited longest for.", counts[cause], "cause", cause.String())
 	}
 }

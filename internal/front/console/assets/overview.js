@@ -21,6 +21,7 @@ export function overview({viewer, status, pulse, holdups, busiest}) {
       graph("Sessions", seconds, [{key: "sessions", tone: "accent", label: "open"}], count)),
     el("div.row.two", replicas(status), proxies(status.Proxies ?? [])),
     holdups ? slowWrites(holdups, current) : pulse && card("Slow writes", null, quiet(`Only an administrator may see who holds them up. You are ${viewer}.`)),
+    holdups && slowChanges(holdups),
     busiest && el("div.row.four",
       ranking("Most changed files", busiest.files_changed, fileLink),
       ranking("Busiest writers", busiest.principals_changing, principalLink),
@@ -67,12 +68,30 @@ function slowWrites(holdups, current) {
   const now = current.flatMap(h => h.proxies?.length ? [row(h, null, pill("now", "warn"), "silent")] : h.cachers.slice(0, 1).map(c => row(h, c, pill("now", "warn"),
     `${h.silent > 1 || h.more_silent ? `silent, with ${h.more_silent ? "at least " : ""}${plural(h.silent - 1, "other")}` : "silent"}; lapses in ${lasting(c.lapses_in_seconds)}`)));
   const past = holdups.recent.map(h => row(h, h.cachers[0], quiet(`${lasting(Math.max(Math.round(h.ended_seconds_ago), 1))} ago`),
-    quiet(h.lapsed ? "never answered" : "answered late")));
+    quiet((h.lapsed ? "never answered" : "answered late") + (h.epoch !== holdups.epoch ? `; epoch ${h.epoch}` : ""))));
   const rows = [...now, ...past].slice(0, Math.max(now.length, 5));
   const isCut = holdups.more_current || rows.length < now.length + past.length;
   return card("Slow writes", `${isCut ? `only ${rows.length} are shown · ` : ""}waiting now: ${count(holdups.changes_waiting_for_cachers)} for cachers, ${count(holdups.changes_waiting_for_log)} for the log`,
     table(["When", "File", "#Waited", "#Changes", "Held up by", ...sessionHeadings.slice(1), ""], rows,
-      "No client has held up a write under this master."));
+      "No client has held up a write lately."));
+}
+
+// slowChanges shows the latest few, and the worst few of the others.
+function slowChanges(holdups) {
+  const [recent, before] = [holdups.recent_changes ?? [], holdups.worst_changes ?? []];
+  const others = [...recent.slice(4), ...before].sort((a, b) => b.waited_seconds - a.waited_seconds);
+  const notes = c => [
+    c.invalidation && `waited for ${c.invalidation.cachers.length ? `session ${c.invalidation.cachers[0].session.id}` : "a proxy"}`,
+    c.refusal,
+    c.slowest_sync_seconds > 0 && `the master's slowest sync took ${lasting(c.slowest_sync_seconds)}`,
+    c.new_master && "the master was new",
+    c.unfinished && "unfinished",
+    c.epoch !== holdups.epoch && `epoch ${c.epoch}`,
+  ].filter(Boolean).join("; ");
+  const row = c => [quiet(`${lasting(Math.max(Math.round(c.ended_seconds_ago), 1))} ago`), c.name ? fileLink(c.name) : c.kind, c.principal, lasting(c.waited_seconds),
+    count(c.changes), c.parts.map(p => `${p.cause} ${lasting(p.seconds)}`).join(", "), quiet(notes(c))];
+  return card("Why changes were slow", others.length > 0 && "the latest, and then the worst of the day",
+    table(["When", "Change", "Principal", "#Took", "#Alike", "Waited for", ""], [...recent.slice(0, 4), ...others.slice(0, 4)].map(row), "No change has taken 100 ms lately."));
 }
 
 function ranking(title, rates, linkTo) {
