@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// Notice is counted from when an acknowledgement arrives, which is about a window after its cacher was told.
+	// Notice is counted from when an acknowledgement arrives, which is a few milliseconds after its cacher was told.
 	// So it is shorter by the time for this many, and a fan-out of no more has none.
 	cachersWithoutNotice = 1536
 	maxNotice            = 250 * time.Millisecond
