@@ -44,7 +44,8 @@ var impure = []string{"net", "os", "sync", "sync/atomic", "context", "crypto/ran
 
 // mayLock reports whether a file is among those that a master's shards share, and so may have locks.
 func mayLock(file string) bool {
-	return strings.HasPrefix(file, "internal/core/master/") || file == "internal/core/share/pool.go" || file == "internal/core/state/corruption.go"
+	others := []string{"internal/core/share/pool.go", "internal/core/state/corruption.go", "internal/core/state/trailing.go"}
+	return strings.HasPrefix(file, "internal/core/master/") || slices.Contains(others, file)
 }
 
 func TestGroupsImportOneWay(t *testing.T) {

@@ -457,7 +457,7 @@ var table = []mutant{
 		edit("A1-parkFirst", "return ", "return true || ")},
 	{"A1", "so does any other", script("acl_absent"),
 		never("A1-read")},
-	{"A1", "a watcher with no interest is not told of a change", script("acl_absent"),
+	{"A1", "a watcher with no interest is not told of a change", script("cache_uncached"),
 		skip("A1-end")},
 	{"A1", "an interest outlives its right for ever", script("acl_absent"),
 		skip("A1-proceed")},

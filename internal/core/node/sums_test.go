@@ -153,16 +153,19 @@ func TestWrongStateDoesNotReplaceEveryRightOne(t *testing.T) {
 
 // The master has lost the record of a cacher, so it proposes a write without an invalidation.
 func TestEntryOfAWrongMasterHasNoEffect(t *testing.T) {
-	c, rs := cellWithFile(t, 3)
-	rs[0].cacheFile()
-	rs[0].state.Apply(0, &pb.Batch{RemovedInterests: []*pb.Interest{{Session: rs[0].session(), Name: "/f", Number: 1}}})
-	revision := rs[0].state.Revision()
-	rs[0].call(&pb.Request{Change: writeOf("new")})
-	if c.run(time.Second); rs[0].state.Revision() == revision {
-		t.Fatal("the write was to be committed")
+	// The followers would put off the write anyway, since it does not name what they know to be cached. A deletion does name it.
+	for _, change := range []*pb.Change{writeOf("new"), {Txn: &pb.Txn{Ops: []*pb.Op{{Kind: pb.Op_DELETE, Path: "/f"}}}}} {
+		c, rs := cellWithFile(t, 3)
+		rs[0].cacheFile()
+		rs[0].state.Apply(0, &pb.Batch{RemovedInterests: []*pb.Interest{{Session: rs[0].session(), Name: "/f", Number: 1}}})
+		revision := rs[0].state.Revision()
+		rs[0].call(&pb.Request{Change: change})
+		if c.run(time.Second); rs[0].state.Revision() == revision {
+			t.Fatal("the write was to be committed")
+		}
+		rs[0].wantDiverged()
+		c.wantServed("true") // as the cache still says
 	}
-	rs[0].wantDiverged()
-	c.wantServed("true") // as the cache still says
 }
 
 func TestWrongFollowerCostsTheMasterOnlyAMoment(t *testing.T) {
