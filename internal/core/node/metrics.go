@@ -15,10 +15,12 @@ type Metrics struct {
 	ElectionsWon uint64 // times that it has become master
 	Master       bool   // whether it is now
 	Size         state.Size
-	Cap          state.Footprint // that a majority of the voters have room for
-	Stats        master.Stats    // of all its terms as master
-	Backlog      master.Backlog
-	SessionPools state.Footprint // zero unless it is master
+	// The commands that were installed as they were planned, and those that were decided while readers stood still.
+	Planned, Unplanned uint64
+	Cap                state.Footprint // that a majority of the voters have room for
+	Stats              master.Stats    // of all its terms as master
+	Backlog            master.Backlog
+	SessionPools       state.Footprint // zero unless it is master
 
 	Disagreements uint64 // audits in which it received a hash other than its own
 	UnreadFiles   int    // see state/unread.go
@@ -35,6 +37,7 @@ func (n *Node) Metrics(now clock.Instant) Metrics {
 		n.master.StopShards()
 	}
 	v := Metrics{Term: status.Term, ElectionsWon: n.electionsWon, Size: n.state.Size(), Stats: n.masterStats, Disagreements: n.audits.disagreements}
+	v.Planned, v.Unplanned = n.state.Planned()
 	v.AwaitsVouch = status.AwaitsVouch && n.halted == nil
 	v.UnreadFiles = n.state.Contents.CountUnread()
 	v.Succession, v.RoundTrips = status.Succession, n.consensus.RoundTrips(now)

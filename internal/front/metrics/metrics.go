@@ -173,6 +173,9 @@ func (out scrape) replica(v *replica.Metrics) {
 		gauge(out, "replica_in_office_seconds", "Since this replica became master, with the reason.", v.Taken.Sub(s.At).Seconds(),
 			"predecessor", s.Predecessor, "reason", s.Reason, "sick", strconv.FormatBool(s.Sick))
 	}
+	const appliedHelp = "Commands applied. Readers stand still several times as long for one that was not planned."
+	out.counter("replica_commands_applied_total", appliedHelp, v.Planned, "planned", "true")
+	out.counter("replica_commands_applied_total", appliedHelp, v.Unplanned, "planned", "false")
 	gauge(out, "stored_nodes", "Files and directories.", v.Size.Nodes)
 	gauge(out, "stored_bytes", "Bytes in files.", v.Size.Bytes)
 	gauge(out, "stored_interests", "Names that sessions cache or watch, counted for each session.", v.Size.Interests)
