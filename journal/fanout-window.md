@@ -7,7 +7,7 @@ A write to a file with 113,000 watchers made seconds of 261 ms in `region` at sc
 A proxy kept 768 invalidations unacknowledged, and sent watchers' answers as fast as it could write. A window of frames is a queue whose length in time depends on the machine:
 by arithmetic 2 ms with cores to spare, and 30 ms when fifteen proxies share thirteen cores. Every other call waits in that queue, at each hop.
 
-**In short.** On a full machine the publish's second is a third of what it was, and the fan-out takes as long. With cores to spare it is about a fifth quicker.
+**In short.** On a full machine the publish's second is about a quarter of what it was, and the fan-out takes from as long to a third longer. With cores to spare it is about a fifth quicker.
 **The marks for the last watcher and for reads are missed:** the last watcher comes when etcd's does.
 
 ## What we built
@@ -34,8 +34,11 @@ Six cores of a virtual machine (AMD EPYC, family 26) **that eight other jobs wer
 | before | 190 to 251 | 62 to 94 | 578 to 762 |
 | all, with a target of 8 ms | 51 to 74; 77 to 98 | 21 to 23; 23 to 35 | 596 to 731; 600 to 884 |
 | with 4 ms | 54 to 69; 45 to 63 | 17 to 23; 14 to 23 | 622 to 871; 580 to 952 |
+| later, on busier cores: 8 ms | 61 to 109; 83 to 148 | 25 to 47; 30 to 43 | 865 to 1,217; 875 to 1,199 |
+| 6 ms (a stall began before the 291) | 64 to 291; 50 to 101 | 29 to 90; 19 to 34 | 838 to 1,161; 697 to 1,019 |
+| **4 ms, which is kept** | 48 to 68; 40 to 64 | 20 to 30; 16 to 23 | 872 to 1,237; 696 to 850 |
 
-Other seconds had 12 to 33 ms. For the changes one by one, `fanout` with one proxy, as medians of eight publishes. Rows that are together alternated.
+Other seconds mostly had 12 to 45 ms. For the changes one by one, `fanout` with one proxy, as medians of eight publishes. Rows that are together alternated.
 
 | ms | last watcher | p99 of changes in that second | of reads |
 |---|---|---|---|
@@ -65,7 +68,7 @@ On an idle machine of 32 cores of the slower kind, before the workers: `fanout` 
 
 ## Wrong guesses
 
-- **That 4 ms was long.** This kernel ticks every 4 ms, and left woken threads waiting for 2 to 4 ms beside idle cores. The window took that for its own queue, and stayed at its least: the first two attempts on 3,000 watchers took half as long again as before, or more.
+- **That a queue of 4 ms would always be the fan-out's own.** This kernel ticks every 4 ms, and left woken threads waiting for 2 to 4 ms beside idle cores. The window took that for its own queue, and stayed at its least: the first two attempts on 3,000 watchers took half as long again as before, or more. We kept 4 ms all the same, since the worst second is what counts, and on an idle machine the target hardly matters.
 - **That the proxy's lock was the limit on 32 cores.** By a profile on the shared cores it was held for about 8 µs for each watcher. But with that cut the answers still take 95 ms. By the CPU of those runs, less an estimate for the other traffic, a publish takes about 4 core-seconds, and keeps 18 cores busy beside 7 for the rest. So on that machine the limit is CPU.
 
 ## What is left

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// targetDelay is about as long as a kernel lets two threads wait for their cores, though others are idle.
-	targetDelay = 8 * time.Millisecond
+	// targetDelay is about as long as a kernel lets a thread wait for a core. A change that has cachers meets it three times.
+	targetDelay = 4 * time.Millisecond
 	// minWindow keeps two threads writing.
 	minWindow         = 2 * fanoutPart
 	answersPerReceipt = 16
