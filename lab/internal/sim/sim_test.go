@@ -21,7 +21,7 @@ var everyPath = []Path{
 	Swapped, GrewByTwo, ShrankByTwo, ChangedWithBadDisk, MostBadDisks, BackToSmallerCell, StrayShown, MissingShown,
 	ReadFetched, FetchOvertaken, FetchInInstall, CrashInFetch,
 	CacheHit, CacheLeaseLapsed, RenewalWithInvalidation, Revalidated, RevalidatedGood, RevalidatedBad, InterestDropped, Redone, WatchFired,
-	WaitDeclared, WaitInherited,
+	WaitDeclared, WaitInherited, CacheOutlivedMaster,
 	BecameBusy, CalmedByReads, CalmedByQuiet, WatcherDelayed, Invalidated, ListingChanged, ChildGone, ChangedBetweenPages,
 	ResentAfterEffect, DuplicateInLog, Replayed, UnknownOutcome, Refused,
 	Tunnelled, LeftTunnel, LeftSilentProxy, FoundAnotherProxy, FoundUnread, Jeopardy, SafeAgain, GraceRanOut, Expired, Closed,
