@@ -92,3 +92,18 @@ func TestReadsWaitForARenewalWhileThereIsNoMaster(t *testing.T) {
 		}
 	}
 }
+
+func TestReadsWaitForANewMastersSecondRenewal(t *testing.T) {
+	c := open(1 << 20)
+	c.renewAfter(0, 5, &pb.Horizon{GrantedAt: 1000})
+	c.fill("/f")
+	c.now = c.now.Add(time.Second)
+	var seen []uint64
+	for want := range 2 {
+		c.renewAfter(cacheLease, 7, &pb.Horizon{GrantedAt: 1, EarlierEpochs: []uint64{5}})
+		c.read("/f", &seen)
+		if asked, _ := c.sent(); len(asked) != want {
+			t.Errorf("after %d late renewals it asked %v", want+1, asked)
+		}
+	}
+}

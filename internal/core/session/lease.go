@@ -30,7 +30,7 @@ type lease struct {
 	asked               []keepAlive // those that were sent, from the latest that was answered; the grace period bounds them
 
 	epoch  uint64 // of the latest renewal
-	inTime bool   // some of the cache lease was left when that came
+	inTime bool   // some of the cache lease was left when that came, or when the one before a failover did
 	// horizon is when that renewal's cache lease ends by its master's term clock. It is zero if that is not known, or the renewal came too late.
 	horizon   int64
 	trueEpoch uint64 // that came with it, if the proxy had salted the epoch; otherwise zero
@@ -156,8 +156,9 @@ func (l *lease) extend(r *pb.Renewal, overloaded bool) {
 	l.granted = time.Duration(r.Leases.Session)
 	l.renewEvery = r.Leases.RenewalInterval(roundTrip)
 	l.grace = time.Duration(r.Leases.Grace)
+	// A new master's first renewal answers a KeepAlive that has sat out the failover, and says little of the next.
+	l.inTime = l.coversCache(l.now) || l.inTime && l.missedNothingBefore(r)
 	l.epoch = r.Epoch
-	l.inTime = l.coversCache(l.now)
 	l.horizon = 0
 	if h := r.SoundHorizon(); h != nil && l.now < sentAt.Add(clock.LessDrift(cacheLease)-lost) { // mutant:C6-lateHorizon
 		l.horizon = h.GrantedAt + int64(clock.LessDrift(cacheLease)) // mutant:C6-extend

@@ -54,7 +54,7 @@ class Leases:
         self.epoch = 0  # of the latest renewal
         self._horizon = 0  # when its cache lease ends by its master's term clock; zero if that is not known, or it came too late
         self._true_epoch = 0  # that came with it, if the proxy had salted the epoch
-        self._in_time = False  # some of the cache lease was left when it came
+        self._in_time = False  # some of the cache lease was left when it came, or when the one before a failover did
         self.unserved_at = 0  # when the session was last known to have no way to a master
         # Each is counted from when a KeepAlive was sent (L2), and goes back only for a step of the wall clock.
         self.cache_until = self.session_until = self.grace_until = 0
@@ -126,7 +126,8 @@ class Leases:
         # Count from the send: we cannot know how long the answer travelled (L2).
         cache_lease = less_drift(min(leases.cache, MAX_CACHE_LEASE))
         self.cache_until = max(self.cache_until, sent_at + cache_lease - lost)
-        self._in_time = self.covers_cache(self.now)
+        # A new master's first renewal answers a KeepAlive that has sat out the failover, and says little of the next.
+        self._in_time = self.covers_cache(self.now) or (self._in_time and self.missed_nothing_before(horizon))
         in_time = self.now < sent_at + cache_lease - lost
         self._horizon = horizon.granted_at + cache_lease if horizon and in_time else 0
         self._true_epoch = horizon.true_epoch if horizon else 0

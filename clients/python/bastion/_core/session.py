@@ -240,10 +240,10 @@ class Session:
         horizon = checksums.sound_horizon(renewal)
         if not leases.covers_cache(leases.now) and not same_master and not leases.missed_nothing_before(horizon):
             self.reader.invalidate_all()
-        leases.epoch = renewal.epoch
         for invalidation in renewal.unacknowledged:
             self._invalidate(invalidation)  # before anything can be read under the new lease (C5)
         leases.extend(renewal.keep_alive, renewal.leases, horizon, overloaded=self.monitor.overloaded)
+        leases.epoch = renewal.epoch
         self.monitor.renewed(leases.now, renewal.keep_alive, renewal.leases.session)
         if leases.state is State.OPENING:
             # A renewal takes two of an Open's three round trips.
