@@ -34,6 +34,7 @@ const (
 	Hello_ADMIN    Hello_Role = 4
 	Hello_TUNNEL   Hello_Role = 5 // a proxy asks a follower to carry the rest of this connection to its master
 	Hello_HISTORY  Hello_Role = 6 // a server makes HistoryCalls, one at a time
+	Hello_EARLIER  Hello_Role = 7 // a replica makes EarlierCalls, likewise; from cell version 8
 )
 
 // Enum value maps for Hello_Role.
@@ -46,6 +47,7 @@ var (
 		4: "ADMIN",
 		5: "TUNNEL",
 		6: "HISTORY",
+		7: "EARLIER",
 	}
 	Hello_Role_value = map[string]int32{
 		"CLIENT":   0,
@@ -55,6 +57,7 @@ var (
 		"ADMIN":    4,
 		"TUNNEL":   5,
 		"HISTORY":  6,
+		"EARLIER":  7,
 	}
 )
 
@@ -1110,7 +1113,7 @@ var File_frame_proto protoreflect.FileDescriptor
 const file_frame_proto_rawDesc = "" +
 	"\n" +
 	"\vframe.proto\x12\n" +
-	"bastion.v1\x1a\rrequest.proto\"\x9d\x04\n" +
+	"bastion.v1\x1a\rrequest.proto\"\xaa\x04\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12%\n" +
 	"\x0eoldest_version\x18\x1e \x01(\rR\roldestVersion\x12*\n" +
@@ -1126,7 +1129,7 @@ const file_frame_proto_rawDesc = "" +
 	"\x04seen\x182 \x01(\x04R\x04seen\x12*\n" +
 	"\x11wants_all_proxies\x18< \x01(\bR\x0fwantsAllProxies\x12\x12\n" +
 	"\x04zone\x18F \x01(\tR\x04zone\x12\x1c\n" +
-	"\tancestors\x18[ \x03(\x06R\tancestors\"Y\n" +
+	"\tancestors\x18[ \x03(\x06R\tancestors\"f\n" +
 	"\x04Role\x12\n" +
 	"\n" +
 	"\x06CLIENT\x10\x00\x12\t\n" +
@@ -1136,7 +1139,8 @@ const file_frame_proto_rawDesc = "" +
 	"\x05ADMIN\x10\x04\x12\n" +
 	"\n" +
 	"\x06TUNNEL\x10\x05\x12\v\n" +
-	"\aHISTORY\x10\x06\"\xbf\x04\n" +
+	"\aHISTORY\x10\x06\x12\v\n" +
+	"\aEARLIER\x10\a\"\xbf\x04\n" +
 	"\aWelcome\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.bastion.v1.ErrorR\x05error\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12\x18\n" +

@@ -23,6 +23,7 @@ func TestEachRolePlaysOnlyItsPart(t *testing.T) {
 		pb.Hello_TUNNEL:   {"admin", "proxy", "replica"},
 		pb.Hello_PEER:     {"replica"},
 		pb.Hello_SNAPSHOT: {"replica"},
+		pb.Hello_EARLIER:  {"replica"},
 		99:                nil,
 	}
 	atEveryServer(t, func(t *testing.T, server devcell.Process) {

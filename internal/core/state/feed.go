@@ -61,7 +61,7 @@ func (s *View) Feed(sess *Session, f *pb.Feed, quietThrough uint64) (page *pb.Fe
 	case !s.hasIssued(page.Since): // mutant:P14-issued
 		return nil, 0, missed(f, "that revision is not in this cell's history")
 	case page.Through < s.feed.floor: // mutant:P14-floor
-		return nil, 0, missed(f, "the subscriber is too far behind")
+		return nil, 0, s.tooFarBehind(f)
 	case s.feed.rights.listsChangedAfter(sess, page.Since):
 		return nil, 0, missed(f, rightsChanged)
 	case s.feed.published.mayHaveAbove(f.Path, page.Since): // mutant:import-feed-below

@@ -247,6 +247,7 @@ func (s *State) restoreNode(path string, value []byte) error {
 	}
 	s.tree.verifyContents(path, &n)
 	s.replace(path, s.tree.get(path), &n)
+	s.feed.rights = rightsHistory{} // nobody has joined a list by its being loaded
 	s.Locks.restoreFromNode(path, r.Lock)
 	return nil
 }

@@ -48,6 +48,7 @@ type View struct {
 	feed       feedRecord
 	zkEvents   feedRecord
 	zkRights   zkRightsHistory
+	earlier    earlierWait
 
 	Contents  ContentStore
 	Access    AccessControl

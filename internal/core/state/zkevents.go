@@ -217,9 +217,12 @@ func (s *View) zkEventPage(sess *Session, f *pb.Feed, maxWork, maxBytes int) (pa
 	case !s.hasIssued(page.Since):
 		return nil, 0, missed(f, "that revision is not in this cell's history")
 	case page.Since < s.zkEvents.floor: // mutant:P14-zk-floor
-		return nil, 0, missed(f, "the subscriber is too far behind")
+		return nil, 0, s.tooFarBehind(f)
 	case page.Since < s.zkRights.beforeLoad && !sess.Admin(): // mutant:Z6-loaded
 		return nil, 0, missed(f, rightsChanged)
+	}
+	if err := s.refuseEarlierEvents(sess, f, page.Since); err != nil {
+		return nil, 0, err
 	}
 	var moves pb.ZKEvents
 	if joined := s.zkRights.joined.last(sess); joined > page.Since { // mutant:Z6-joined

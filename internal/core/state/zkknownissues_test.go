@@ -29,17 +29,6 @@ func TestKnownIssueMultisOnNodesWithDifferingACLsEndOthersFeeds(t *testing.T) {
 	knownbug.Expect(t, func() error { return c.missed(&pb.Feed{Path: "/other", Since: since}) })
 }
 
-func TestKnownIssueLoadedStateHasNoEarlierChangesForFeeds(t *testing.T) {
-	c := newZKCell(t)
-	since := c.Revision()
-	c.want("OK", c.write(zkMake("/a", 0))...)
-	if err := c.missed(&pb.Feed{Path: "/other", Since: since}); err != nil {
-		t.Fatal(err)
-	}
-	c.reloadZK(t)
-	knownbug.Expect(t, func() error { return c.missed(&pb.Feed{Path: "/other", Since: since}) })
-}
-
 // The port hangs up on the watchers of a principal whose events have been missed.
 func TestKnownIssueLargestMultisLeaveOthersWatchesBehind(t *testing.T) {
 	c := newZKCell(t)

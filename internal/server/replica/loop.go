@@ -175,6 +175,9 @@ func (r *Replica) refresh(now clock.Instant) {
 	r.status.Store(r.node.Status(now))
 	r.peers.connect(r.ctx, r.node.Replicas())
 	r.publishMetrics(now)
+	if r.node.WantsEarlier(now) {
+		signal(r.wantsEarlier)
+	}
 }
 
 // publishCell tells the other goroutines, and the replica's own proxy, once the node has joined a cell.

@@ -20,7 +20,7 @@ func authorize(hello *pb.Hello) *pb.Error {
 		needed = "a proxy or an administrator"
 	case pb.Hello_PROXY, pb.Hello_HISTORY: // every replica has a proxy within it
 		allowed, needed = who.Role == pb.Principal_PROXY || who.Role == pb.Principal_REPLICA, "a proxy"
-	case pb.Hello_PEER, pb.Hello_SNAPSHOT:
+	case pb.Hello_PEER, pb.Hello_SNAPSHOT, pb.Hello_EARLIER:
 		allowed, needed = who.Role == pb.Principal_REPLICA && who.Name == hello.Replica, fmt.Sprintf("replica %.64q", hello.Replica)
 	case pb.Hello_ADMIN:
 		allowed, needed = isOperator(who), "an administrator"

@@ -171,6 +171,7 @@ func (r *Replica) stageSnapshot(conn io.ReadWriter, header *pb.PeerMessage) (acc
 		staged.Discard()
 		return false, fmt.Errorf("its sender %s", st.Contents.DescribeUnread())
 	}
+	st.AwaitEarlier()
 	r.inputs.ask(func(now clock.Instant) {
 		if accepted = r.node.OfferSnapshot(now, header, at, st); accepted {
 			r.writer.staged <- staged // for the Write that installs it

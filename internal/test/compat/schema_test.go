@@ -31,7 +31,7 @@ var protocols = []struct {
 }{
 	{"client", version.ClientProtocol, append(messagesIn(pb.File_frame_proto), messagesIn(api.File_gateway_proto)...)},
 	{"proxy", version.ProxyProtocol, descriptors(&pb.Hello{}, &pb.Welcome{}, &pb.Uplink{}, &pb.Downlink{})},
-	{"peer", version.PeerProtocol, descriptors(&pb.Hello{}, &pb.Welcome{}, &pb.PeerMessage{})},
+	{"peer", version.PeerProtocol, descriptors(&pb.Hello{}, &pb.Welcome{}, &pb.PeerMessage{}, &pb.EarlierCall{}, &pb.EarlierChanges{})},
 	{"admin", version.AdminProtocol, descriptors(&pb.Hello{}, &pb.Welcome{}, &pb.AdminRequest{}, &pb.AdminReply{})},
 }
 
