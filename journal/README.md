@@ -48,6 +48,8 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [ports](ports.md) | bounding connections, memory and handshakes for callers: whoever holds most gives way |
 | [audits](audits.md) | comparing replicas' states |
 | [horizon](horizon.md) | a failover that voids no cache: the rule, its models, and what it gained |
+| [earlier-changes](earlier-changes.md) | how a replica that has loaded its state gets the record that feeds need |
+| [slow-changes](slow-changes.md) | recording why a change was slow, and keeping that through floods and failovers |
 | [timekeepers](timekeepers.md) | how a master learns that its own clock has stopped, and what a slow handover earns |
 | [confirmation](confirmation.md) | answers and saves that wait for a majority's sum, and no longer rest on the master's clock |
 | [listings](listings.md) | a record of recent changes on every replica, whole listings in the cache, and turns for groups that churn |

@@ -152,3 +152,5 @@ The histories of rights and of published imports must come with them, since they
 **The evidence for `bastion slow`.** The last 32 slow invalidations are in `diagnostics`, and go with the master, which a slow write may be about to depose. No decision rests on them, so they need not be in the log.
 Have the master send each to its followers as it ends, and each node keep the last 32 with when it heard. A successor starts from those, and marks them with their epoch. A session's summary is already copied into each, so it outlives the session.
 A wait that was inherited should also keep when it began, which its record in the state can hold. Today it is counted from the failover.
+
+The last two were then built, a little differently: see [earlier-changes](earlier-changes.md) and [slow-changes](slow-changes.md).

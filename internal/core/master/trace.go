@@ -11,7 +11,7 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// A changeTracer is the part of diagnostics that follows changes. Shards may use only noteAdmission.
+// A changeTracer is the part of diagnostics that follows changes. Shards may use only noteAdmission and noteRepeat.
 type changeTracer struct {
 	log      *slow.Log
 	refusals slow.Refusals
@@ -47,6 +47,12 @@ func (t *changeTracer) noteAdmission(ch *change, retry *pb.Error) {
 		t.refusals.Refuse(&ch.trace, ch.command.Request, retry)
 		t.log.NoteUnfinished(&ch.trace, ch.command)
 	}
+}
+
+// noteRepeat takes a change that has taken effect already, as many have whose master was lost.
+func (t *changeTracer) noteRepeat(ch *change) {
+	t.refusals.Admit(&ch.trace, ch.command.Request)
+	t.log.NoteAnswered(&ch.trace, ch.command)
 }
 
 // NoteCommitted says since when the next entries have been waiting to be applied.

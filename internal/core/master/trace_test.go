@@ -130,6 +130,20 @@ func TestSlowChangeCountsItsTimeAtTheProxy(t *testing.T) {
 	}
 }
 
+func TestSlowChangeThatTheLastMasterCommittedIsRecorded(t *testing.T) {
+	r := newTracedRig(t)
+	call := r.write(r.sessions("alice", 1)[0], "/f")
+	r.run(tick)
+	r.failover()
+	r.master.RecordSlowIn(r.log)
+	call.EarlierMillis = 3000
+	r.unsent = append(r.unsent, call)
+	r.run(tick)
+	if c := r.slowest("failover"); c.Name != "/f" || !c.NewMaster || c.Unfinished {
+		t.Errorf("the record is %v", c)
+	}
+}
+
 func TestSlowChangesOfAFloodWaitForTheirShare(t *testing.T) {
 	r := newTracedRig(t)
 	flood, light := r.sessions("alice", 1)[0], r.sessions("bob", 1)[0]

@@ -111,6 +111,13 @@ func (l *Log) NoteInvalidation(now clock.Instant, w *pb.SlowWrite) {
 	l.pruneInvalidations()
 }
 
+// NoteAnswered takes a change whose reply needs no entry.
+func (l *Log) NoteAnswered(t *Trace, c *pb.Command) {
+	if t.total() >= Threshold {
+		l.note(t, subjectOf(c), 1, false)
+	}
+}
+
 // NoteUnfinished takes a change that will have no reply for now. It is recorded if it is slow already, but not counted, since it may come again.
 func (l *Log) NoteUnfinished(t *Trace, c *pb.Command) {
 	if t.total() >= Threshold {
