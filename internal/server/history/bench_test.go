@@ -1,0 +1,62 @@
+package history
+
+import (
+	"fmt"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+func processorTime() time.Duration {
+	var used syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &used)
+	return time.Duration(used.Utime.Nano() + used.Stime.Nano())
+}
+
+// BenchmarkAFullHistory gives the processor's time for each overwrite of the main job's files, once the
+// history is full and must trim as fast as it grows. It leaves out reads of the store. Run it with -benchtime=1000000x.
+func BenchmarkAFullHistory(b *testing.B) {
+	const limit, each = 256 << 20, 500
+	m := &member{name: "a", cfg: Config{FS: vfs.Default, Dir: b.TempDir(), Bytes: limit, Logger: slog.New(slog.DiscardHandler)}}
+	m.rig = &rig{members: []*member{m}}
+	m.start()
+	defer m.stop()
+	dice := rand.New(rand.NewPCG(1, 2))
+	skewed := rand.NewZipf(dice, 1.01, 1, 300_000)
+	paths := make([]string, 300_001)
+	for i := range paths {
+		paths[i] = fmt.Sprintf("/work/state/d%04d/f%06d", dice.IntN(3000), i)
+	}
+	contents := make([]byte, pb.MaxFile)
+	revision, index := uint64(1<<46), uint64(1)
+	record := func(events int) {
+		for ; events > 0; events -= each {
+			s := Save{Events: state.Events{Revision: revision}, StoreIndex: index, Index: index + 1}
+			index++
+			for i := range uint64(each) {
+				revision++
+				size := min(int(700*math.Exp(1.2*dice.NormFloat64())), len(contents))
+				old := &pb.PastNode{Instance: revision, Generation: revision, AclGeneration: revision, Size: uint32(size), Checksum: revision, Writer: "masters", HasContents: true, Contents: contents[:size]}
+				s.List = append(s.List, &pb.HistoryEvent{Revision: revision, Number: pb.FirstNumberIn(index) + i, Principal: "masters", Session: revision, Path: paths[skewed.Uint64()], Old: old})
+			}
+			s.LastRevision = revision
+			m.Record(s)
+			for len(m.queue.chunks) > 2 {
+				time.Sleep(time.Millisecond)
+			}
+		}
+	}
+	record(3 * limit / 1500)
+	began := processorTime()
+	b.ResetTimer()
+	record(b.N)
+	b.ReportMetric(float64(processorTime()-began)/float64(b.N), "cpu-ns/event")
+}
