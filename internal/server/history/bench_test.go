@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallowmere/bastion/internal/core/state"
@@ -36,6 +37,10 @@ func BenchmarkAFullHistory(b *testing.B) {
 		paths[i] = fmt.Sprintf("/work/state/d%04d/f%06d", dice.IntN(3000), i)
 	}
 	contents := make([]byte, pb.MaxFile)
+	var checksums []uint64
+	for digest := xxhash.New(); len(checksums) <= len(contents); _, _ = digest.Write([]byte{0}) {
+		checksums = append(checksums, digest.Sum64())
+	}
 	revision, index := uint64(1<<46), uint64(1)
 	record := func(events int) {
 		for ; events > 0; events -= each {
@@ -44,7 +49,7 @@ func BenchmarkAFullHistory(b *testing.B) {
 			for i := range uint64(each) {
 				revision++
 				size := min(int(700*math.Exp(1.2*dice.NormFloat64())), len(contents))
-				old := &pb.PastNode{Instance: revision, Generation: revision, AclGeneration: revision, Size: uint32(size), Checksum: revision, Writer: "masters", HasContents: true, Contents: contents[:size]}
+				old := &pb.PastNode{Instance: revision, Generation: revision, AclGeneration: revision, Size: uint32(size), Checksum: checksums[size], Writer: "masters", HasContents: true, Contents: contents[:size]}
 				s.List = append(s.List, &pb.HistoryEvent{Revision: revision, Number: pb.FirstNumberIn(index) + i, Principal: "masters", Session: revision, Path: paths[skewed.Uint64()], Old: old})
 			}
 			s.LastRevision = revision

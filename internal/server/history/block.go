@@ -12,6 +12,7 @@ import (
 	"strings"
 	"unsafe"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -42,6 +43,7 @@ type record struct {
 	path     string
 	body     []byte // the rest of the event, less its contents
 	size     int    // of the contents
+	offset   int    // likewise, among the block's
 	contents []byte // nil until they are loaded
 }
 
@@ -98,11 +100,13 @@ func parseRecords(b []byte) (records []record) {
 	}
 	const usualBytes = 96
 	records = make([]record, 0, min(len(b)/usualBytes, maxBlockRecords))
-	for len(b) > 0 {
+	for offset := 0; len(b) > 0; {
 		r := record{op: pb.HistoryEvent_Op(number()), at: pb.Position{Revision: number(), Number: number()}, size: int(number())}
 		path := field()
 		r.path = unsafe.String(unsafe.SliceData(path), len(path))
 		r.body = field()
+		r.offset = offset
+		offset += r.size
 		records = append(records, r)
 	}
 	return records
@@ -153,18 +157,44 @@ func (b *block) readRecords(f io.ReaderAt) ([]record, error) {
 	return parseRecords(part), err
 }
 
-// loadContents takes all of the block's records, unchanged. It does nothing if they have their contents.
+// loadContents gives some of the block's records their contents. If those are few, it reads each by itself.
 func (b *block) loadContents(f io.ReaderAt, records []record) error {
-	if len(records) == 0 || records[0].contents != nil {
+	const readCost = 8 << 10 // in bytes
+	cost := int64(0)
+	for i := range records {
+		if records[i].size > 0 {
+			cost += readCost + int64(records[i].size)
+		}
+	}
+	start := b.end() - b.contentsBytes
+	if cost < b.contentsBytes || cost == 0 {
+		for i := range records {
+			if err := records[i].loadContents(f, start); err != nil {
+				return err
+			}
+		}
 		return nil
 	}
-	part, err := readPart(f, b.end()-b.contentsBytes, b.contentsBytes, b.ContentsChecksum)
+	part, err := readPart(f, start, b.contentsBytes, b.ContentsChecksum)
+	for i := 0; i < len(records) && err == nil; i++ {
+		r := &records[i]
+		r.contents = part[r.offset:][:r.size:r.size]
+	}
+	return err
+}
+
+// loadContents takes the offset of all its block's, and holds its own to their node's checksum.
+func (r *record) loadContents(f io.ReaderAt, start int64) error {
+	if r.size == 0 {
+		return nil
+	}
+	e, err := r.event()
 	if err != nil {
 		return err
 	}
-	for i := range records {
-		size := records[i].size
-		records[i].contents, part = part[:size:size], part[size:]
+	r.contents = make([]byte, r.size)
+	if n, _ := f.ReadAt(r.contents, start+int64(r.offset)); n < r.size || xxhash.Sum64(r.contents) != e.Old.GetChecksum() {
+		return errDamaged
 	}
 	return nil
 }

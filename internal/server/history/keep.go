@@ -99,15 +99,15 @@ func (k *keeper) rewrite(ctx context.Context, old []*segment, drops func(*record
 		}
 	}
 	w := k.newSegment(old[0].after, true, k.builder)
-	keep := func(r record) error {
+	keep := func(r *record) error {
 		weight := r.weight()
-		if err := obey(purges, &r); err != nil {
+		if err := obey(purges, r); err != nil {
 			return err
 		}
 		if isCounted && r.weight() != weight {
 			k.usage.add(r.path, r.weight()-weight)
 		}
-		if w.add(&r, k.blockBytes()) {
+		if w.add(r, k.blockBytes()) {
 			w.endBlock()
 		}
 		return w.err
@@ -130,7 +130,7 @@ func (k *keeper) rewrite(ctx context.Context, old []*segment, drops func(*record
 }
 
 // sift gives a writer a segment's trims, and adds to them the records that are dropped. It passes on the others, with their contents.
-func sift(f segmentFile, w *segmentWriter, drops func(*record) bool, keep func(record) error) error {
+func sift(f segmentFile, w *segmentWriter, drops func(*record) bool, keep func(*record) error) error {
 	trims, err := f.readTrims()
 	if err != nil {
 		return err
@@ -138,19 +138,21 @@ func sift(f segmentFile, w *segmentWriter, drops func(*record) bool, keep func(r
 	w.trims.addAll(trims)
 	err = f.eachBlock(anyBlock, func(b *block, records []record) error {
 		w.setTimes(b.Oldest, b.Newest)
+		kept := 0
 		for i := range records {
-			if drops(&records[i]) {
-				w.trims.addRecord(&records[i])
-				continue
-			}
-			if err := b.loadContents(f, records); err != nil {
-				return err
-			}
-			if err := keep(records[i]); err != nil {
-				return err
+			if r := &records[i]; drops(r) {
+				w.trims.addRecord(r)
+			} else {
+				records[kept] = *r
+				kept++
 			}
 		}
-		return nil
+		records = records[:kept]
+		err := b.loadContents(f, records)
+		for i := 0; i < len(records) && err == nil; i++ {
+			err = keep(&records[i])
+		}
+		return err
 	})
 	w.setTimes(f.oldest, f.newest)
 	return err

@@ -288,12 +288,14 @@ func TestFittedTrimsSayAtLeastAsMuch(t *testing.T) {
 		for range 400 {
 			exact.addRecord(&record{path: randomPath(), op: pb.HistoryEvent_Op(dice.IntN(50))})
 		}
-		fitted := exact.fitted(limit)
+		fitted := maps.Clone(exact)
+		fitted.fit(limit)
+		summary := fitted.summary()
 		if fitted.bytes() > max(limit, 100) {
 			t.Errorf("%d bytes, for a limit of %d", fitted.bytes(), limit)
 		}
 		for range 2000 {
-			if q := (&pb.HistoryQuery{Path: randomPath(), Recursive: dice.IntN(2) == 0}); exact.concerns(q) && !fitted.concerns(q) {
+			if q := (&pb.HistoryQuery{Path: randomPath(), Recursive: dice.IntN(2) == 0}); exact.concerns(q) && !(fitted.concerns(q) && summary.concerns(q)) {
 				t.Fatalf("within %d bytes it says nothing of %v", limit, q)
 			}
 		}

@@ -173,13 +173,15 @@ func (p *pager) addSegment(f segmentFile) error {
 		return err
 	}
 	return f.eachBlock(p.wantsBlock, func(b *block, records []record) error {
-		p.viewer.lookAhead(records, p.wantsRecord)
+		records = slices.DeleteFunc(records, func(r record) bool { return !p.wantsRecord(&r) })
+		p.viewer.lookAhead(records)
 		for i := range records {
-			if !p.wantsRecord(&records[i]) {
-				continue
-			}
-			load := func() ([]byte, error) {
-				err := b.loadContents(f, records)
+			load := func() (_ []byte, err error) {
+				if r := &records[i]; len(r.contents) < r.size && p.query.Recursive { // the next are likely to be wanted too
+					err = b.loadContents(f, records[i:])
+				} else if len(r.contents) < r.size {
+					err = b.loadContents(f, records[i:i+1])
+				}
 				return records[i].contents, err
 			}
 			if err := p.addRecord(&records[i], load); err != nil {

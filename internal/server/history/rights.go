@@ -178,6 +178,7 @@ func (v *viewer) past(key pastKey) []version {
 		if v.err == nil && slices.ContainsFunc(s.blocks, func(b block) bool { return wants(&b) }) {
 			v.err = h.read(s, func(f segmentFile) error {
 				return f.eachBlock(wants, func(b *block, records []record) (err error) {
+					records = slices.DeleteFunc(records, func(r record) bool { return r.path != key.path })
 					if key.isList {
 						err = b.loadContents(f, records)
 					}
@@ -195,9 +196,6 @@ func (v *viewer) past(key pastKey) []version {
 
 // extend adds to a past the version that a record has, if any.
 func (v *viewer) extend(past []version, key pastKey, r *record) ([]version, error) {
-	if r.path != key.path {
-		return past, nil
-	}
 	e, err := r.event()
 	if err != nil || e.Old == nil || key.isList && !e.Old.HasContents {
 		return past, err
@@ -221,15 +219,12 @@ func (v *viewer) guard(path string) state.Guard {
 }
 
 // lookAhead fetches together the guards that a block's records will need.
-func (v *viewer) lookAhead(records []record, wants func(*record) bool) {
+func (v *viewer) lookAhead(records []record) {
 	if v == nil {
 		return
 	}
 	var paths []string
 	for i := range records {
-		if !wants(&records[i]) {
-			continue
-		}
 		for _, path := range []string{records[i].path, parentOf(records[i].path)} {
 			if _, ok := v.guards[path]; !ok {
 				paths = append(paths, strings.Clone(path))

@@ -73,7 +73,7 @@ type segmentFile struct {
 
 // read fails with os.ErrNotExist if another segment has taken this one's place.
 func (d folder) read(s *segment, use func(segmentFile) error) error {
-	f, err := d.fs.Open(d.pathOf(s.id))
+	f, err := d.fs.Open(d.pathOf(s.id), vfs.RandomReadsOption) // or the kernel would read the contents that a search passes over
 	if err != nil {
 		return err
 	}
@@ -166,7 +166,7 @@ func (f segmentFile) readHeads(cell uint64) error {
 		if !isFinished && !b.isWhole(f) {
 			break
 		}
-		f.trims = newTrimSet(b.Trims).fitted(trimSummaryBytes)
+		f.trims = newTrimSet(b.Trims).summary()
 		b.Trims = nil
 		f.addBlock(b)
 	}
@@ -258,7 +258,8 @@ func (w *segmentWriter) finish(trimBytes int) (*segment, error) {
 	if !w.isDraft {
 		w.sync()
 	}
-	trims := w.trims.fitted(trimBytes)
+	trims := w.trims
+	trims.fit(trimBytes)
 	w.writeBlock(&pb.HistoryBlock{IsLast: true, Trims: trims.list()})
 	w.sync()
 	if w.err != nil {
@@ -273,7 +274,7 @@ func (w *segmentWriter) finish(trimBytes int) (*segment, error) {
 		w.err = cmp.Or(w.dir.fs.Rename(w.path(), w.dir.pathOf(w.id)), w.dir.sync())
 	}
 	s := w.segment
-	s.trims = trims.fitted(trimSummaryBytes)
+	s.trims = trims.summary()
 	s.isOpen = false
 	return &s, w.err
 }

@@ -103,38 +103,30 @@ func (ts trimSet) bytes() (total int) {
 	return total
 }
 
-// fitted returns a set that says at least as much, in about so many bytes. It
+// fit has the set say at least as much as it did, in about so many bytes. It
 // puts directories in place of what is in them, beginning where the paths are most crowded.
-func (ts trimSet) fitted(limit int) trimSet {
+func (ts trimSet) fit(limit int) {
 	const rootOnly = 4 * (trimOverhead + len(name.Root))
-	fitted := maps.Clone(ts)
-	for size := fitted.bytes(); size > max(limit, rootOnly); size = fitted.bytes() {
-		for _, siblings := range fitted.deepestSiblings() {
+	for size := ts.bytes(); size > max(limit, rootOnly); size = ts.bytes() {
+		for _, siblings := range ts.deepestSiblings() {
 			if size <= limit {
 				break
 			}
-			size -= fitted.join(siblings)
+			size -= ts.join(siblings)
 		}
 	}
-	return fitted
 }
 
 // deepestSiblings returns the deepest entries of the smallest subtree that has most of the set, by directory, and the largest group first.
 func (ts trimSet) deepestSiblings() [][]trimmed {
 	crowd := slices.Collect(maps.Keys(ts))
 	for depth := 1; ; depth++ {
-		byBranch := map[string][]trimmed{}
-		for _, t := range crowd {
-			if depthOf(t.path) > depth {
-				branch := ancestorAt(t.path, depth)
-				byBranch[branch] = append(byBranch[branch], t)
-			}
-		}
-		branches := largestFirst(byBranch)
-		if len(branches) == 0 || 2*len(branches[0]) <= len(ts) {
+		branch := commonestBranch(crowd, depth)
+		inBranch := slices.DeleteFunc(slices.Clone(crowd), func(t trimmed) bool { return t.path == branch || !name.IsWithin(t.path, branch) })
+		if branch == "" || 2*len(inBranch) <= len(ts) {
 			break
 		}
-		crowd = branches[0]
+		crowd = inBranch
 	}
 	deepest := depthOf(slices.MaxFunc(crowd, func(a, b trimmed) int { return depthOf(a.path) - depthOf(b.path) }).path)
 	byDir := map[string][]trimmed{}
@@ -143,20 +135,56 @@ func (ts trimSet) deepestSiblings() [][]trimmed {
 			byDir[parentOf(t.path)] = append(byDir[parentOf(t.path)], t)
 		}
 	}
-	return largestFirst(byDir)
+	return slices.SortedFunc(maps.Values(byDir), func(a, b []trimmed) int { return cmp.Compare(len(b), len(a)) })
 }
 
-// ancestorAt takes a path that is deeper than that.
+// commonestBranch returns the directory at a depth that most of the deeper entries are below, if any is. It is Boyer and Moore's vote.
+func commonestBranch(entries []trimmed, depth int) (branch string) {
+	lead := 0
+	for _, t := range entries {
+		switch own := ancestorAt(t.path, depth); {
+		case own == t.path:
+		case own == branch:
+			lead++
+		case lead == 0:
+			branch, lead = own, 1
+		default:
+			lead--
+		}
+	}
+	return branch
+}
+
+// ancestorAt returns the path itself if that is no deeper.
 func ancestorAt(path string, depth int) string {
 	end := 0
 	for range depth {
-		end += 1 + strings.IndexByte(path[end+1:], '/')
+		next := strings.IndexByte(path[end+1:], '/')
+		if next < 0 {
+			return path
+		}
+		end += 1 + next
 	}
-	return path[:end]
+	return path[:max(end, len(name.Root))]
 }
 
-func largestFirst(groups map[string][]trimmed) [][]trimmed {
-	return slices.SortedFunc(maps.Values(groups), func(a, b []trimmed) int { return cmp.Compare(len(b), len(a)) })
+// summary returns a few subtrees, as deep as can be, that have all the set's paths. It has no revisions.
+func (ts trimSet) summary() (summary trimSet) {
+	for depth := range maxDepth {
+		deeper, bytes := trimSet{}, 0
+		for t := range ts {
+			subtree := trimmed{ancestorAt(t.path, depth), pb.HistoryBlock_Trim_SUBTREE}
+			if _, ok := deeper[subtree]; !ok {
+				deeper[subtree] = revisions{}
+				bytes += trimOverhead + len(subtree.path)
+			}
+			if bytes > trimSummaryBytes {
+				return summary
+			}
+		}
+		summary = deeper
+	}
+	return summary
 }
 
 // join puts one entry for their directory in place of some, and returns about how many bytes that saves.

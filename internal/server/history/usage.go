@@ -19,6 +19,13 @@ const (
 	maxDepth       = 16
 )
 
+// Among more than a crowd of children, one is quiet only if it is smaller by a factor than those that make the
+// bulk. Otherwise the long tail of a busy subtree would fill the shared room, and be copied again and again.
+const (
+	crowd       = 16
+	quietFactor = 8
+)
+
 // An account is the bytes of a subtree's events. One with no children is a leaf, and has a share.
 type account struct {
 	bytes, share int64
@@ -116,7 +123,7 @@ func (u *usage) remove(path string, bytes int) {
 // isOver reports whether a path that has been added is over the share that it was last given.
 func (u *usage) isOver(path string) bool {
 	a := &u.root
-	for rest := path[1:]; a.children != nil && a.bytes > a.share; {
+	for rest := path[1:]; a.children != nil && a.bytes > a.share && a.share > 0; {
 		key, left := a.next(rest)
 		a, rest = cmp.Or(a.children[key], a.children[other(key)]), left
 	}
@@ -126,7 +133,7 @@ func (u *usage) isOver(path string) bool {
 // divide gives the account a share, and those below it theirs if that is not enough.
 func (a *account) divide(share int64) {
 	a.share = share
-	if a.bytes <= share {
+	if a.bytes <= share || share == 0 {
 		return
 	}
 	children := make([]*account, 0, len(a.children))
@@ -134,8 +141,23 @@ func (a *account) divide(share int64) {
 		children = append(children, child)
 	}
 	slices.SortFunc(children, func(x, y *account) int { return cmp.Compare(x.bytes, y.bytes) })
+	most := share
+	if len(children) > crowd {
+		most = medianByte(children, a.bytes).bytes / quietFactor
+	}
 	for i, child := range children {
-		child.divide(min(child.bytes, share/int64(len(children)-i)))
+		child.divide(min(child.bytes, most, share/int64(len(children)-i)))
 		share -= child.share
 	}
+}
+
+// medianByte takes accounts in rising order, and returns the one with the middle of all their bytes.
+func medianByte(accounts []*account, total int64) *account {
+	left := total / 2
+	for _, a := range accounts {
+		if left -= a.bytes; left < 0 {
+			return a
+		}
+	}
+	panic("history: a directory has more bytes than its children")
 }
