@@ -19,16 +19,17 @@ const (
 	maxDepth       = 16
 )
 
-// Among more than a crowd of children, one is quiet only if it is smaller by a factor than those that make the
-// bulk. Otherwise the long tail of a busy subtree would fill the shared room, and be copied again and again.
+// One of a crowd of children that outgrows its share is held to a part of that, until it is within the part. Otherwise
+// the long tail of a busy subtree would hover at its shares, fill the shared room, and be copied again and again.
 const (
 	crowd       = 16
-	quietFactor = 8
+	busyDivisor = 8
 )
 
 // An account is the bytes of a subtree's events. One with no children is a leaf, and has a share.
 type account struct {
 	bytes, share int64
+	isBusy       bool
 	children     map[string]*account // a directory's name ends with a slash
 }
 
@@ -141,23 +142,13 @@ func (a *account) divide(share int64) {
 		children = append(children, child)
 	}
 	slices.SortFunc(children, func(x, y *account) int { return cmp.Compare(x.bytes, y.bytes) })
-	most := share
-	if len(children) > crowd {
-		most = medianByte(children, a.bytes).bytes / quietFactor
-	}
 	for i, child := range children {
-		child.divide(min(child.bytes, most, share/int64(len(children)-i)))
-		share -= child.share
-	}
-}
-
-// medianByte takes accounts in rising order, and returns the one with the middle of all their bytes.
-func medianByte(accounts []*account, total int64) *account {
-	left := total / 2
-	for _, a := range accounts {
-		if left -= a.bytes; left < 0 {
-			return a
+		fair := share / int64(len(children)-i)
+		share -= min(child.bytes, fair)
+		child.isBusy = len(children) > crowd && (child.bytes > fair || child.isBusy && child.bytes > fair/busyDivisor)
+		if child.isBusy {
+			fair /= busyDivisor
 		}
+		child.divide(min(child.bytes, fair))
 	}
-	panic("history: a directory has more bytes than its children")
 }
