@@ -23,11 +23,9 @@ const (
 
 	// Once events have waited so long, or half fill the queue, the store is read only so often
 	// in a Save for each writer in each top directory. The other events are kept without their contents.
-	lateAfter   = 10 * beat
-	readsIfLate = 32
-
-	readAheadBytes = 1 << 20
-	maxOpenCount   = 1024 // blocks in the file that is being appended to, however small they are
+	lateAfter    = 10 * beat
+	readsIfLate  = 32
+	maxOpenCount = 1024 // blocks in the file that is being appended to, however small they are
 
 	// flushWait is how long a Save that will cut the log waits for its events to be written.
 	flushWait = beat / 10
@@ -58,8 +56,6 @@ type chunk struct {
 	bytes   int64
 	queued  time.Time
 	written chan struct{} // nil unless the Save is a flush
-
-	lateReads map[[2]string]int // by principal and top directory
 }
 
 func (c *chunk) close() {
@@ -104,7 +100,6 @@ func (h *History) Record(s Save) {
 			return // the replica is about to stop for that
 		}
 		c.store = view
-		c.lateReads = map[[2]string]int{}
 	}
 	if s.Flush {
 		c.written = make(chan struct{})
@@ -127,8 +122,7 @@ type recorder struct {
 	history *History
 	builder *blockBuilder
 	open    *segmentWriter // nil between segments
-
-	body, contents []byte // their memory is used again
+	body    []byte         // its memory is used again
 
 	isUnsynced bool // some events are
 	syncedAt   time.Time
@@ -163,16 +157,19 @@ func (r *recorder) write(ctx context.Context, c *chunk) error {
 		}
 	}
 	now := timeOfDay()
+	reads := map[[2]string]int{}
 	hasPurge := false
-	events := slices.DeleteFunc(c.events, func(e *pb.HistoryEvent) bool { return !reached.Before(e.Position()) })
-	for i, e := range events {
+	for _, e := range c.events {
+		if !reached.Before(e.Position()) {
+			continue
+		}
 		if err := r.begin(ctx, reached, now); err != nil {
 			return err
 		}
 		reached = e.Position()
 		hasPurge = hasPurge || e.Op == pb.HistoryEvent_PURGE
 		if needsStore(e) {
-			r.readAhead(c, events[i:])
+			r.readContents(c, e, reads)
 		}
 		if err := r.add(e, now); err != nil {
 			return err
@@ -208,39 +205,21 @@ func (r *recorder) begin(ctx context.Context, at pb.Position, now uint64) error 
 	return r.open.err
 }
 
-// readAhead gives the first few events that need it their old contents, or else says that they lack them.
-// It reads in the order of the store, which makes each search a short one. The contents are good until the next call.
-func (r *recorder) readAhead(c *chunk, events []*pb.HistoryEvent) {
-	var batch []*pb.HistoryEvent
-	for i, bytes := 0, 0; i < len(events) && bytes < readAheadBytes; i++ {
-		if e := events[i]; needsStore(e) {
-			if e.Old.HasContents = r.mayRead(c, e); e.Old.HasContents {
-				batch = append(batch, e)
-				bytes += int(e.Old.Size)
-			}
+// readContents gives an event the old contents, or else says that it lacks them.
+func (r *recorder) readContents(c *chunk, e *pb.HistoryEvent, reads map[[2]string]int) {
+	if r.history.queue.bytes.Load()-c.bytes > maxQueuedBytes/2 || time.Since(c.queued) > lateAfter {
+		top, _, _ := strings.Cut(e.Path[1:], "/")
+		writer := [2]string{e.Principal, top}
+		if reads[writer]++; reads[writer] > readsIfLate {
+			e.Old.HasContents = false
+			return
 		}
 	}
-	slices.SortFunc(batch, func(a, b *pb.HistoryEvent) int { return strings.Compare(a.Path, b.Path) })
-	r.contents = r.contents[:0]
-	for _, e := range batch {
-		contents, err := c.store.Get(state.ContentsKey(e.Path))
-		e.Old.HasContents = err == nil && xxhash.Sum64(contents) == e.Old.Checksum // mutant:H1-stored
-		if e.Old.HasContents {
-			r.contents = append(r.contents, contents...)
-			e.Old.Contents = r.contents[len(r.contents)-len(contents):]
-		}
+	contents, err := c.store.Get(state.ContentsKey(e.Path))
+	e.Old.HasContents = err == nil && xxhash.Sum64(contents) == e.Old.Checksum
+	if e.Old.HasContents {
+		e.Old.Contents = contents
 	}
-}
-
-// mayRead rations the reads of a recorder that is late.
-func (r *recorder) mayRead(c *chunk, e *pb.HistoryEvent) bool {
-	if r.history.queue.bytes.Load()-c.bytes <= maxQueuedBytes/2 && time.Since(c.queued) <= lateAfter {
-		return true
-	}
-	top, _, _ := strings.Cut(e.Path[1:], "/")
-	writer := [2]string{e.Principal, top}
-	c.lateReads[writer]++
-	return c.lateReads[writer] <= readsIfLate
 }
 
 func (r *recorder) add(e *pb.HistoryEvent, now uint64) error {
