@@ -276,6 +276,9 @@ func (p *revertPlanner) restore(path string, then *File) {
 		} else if path == p.Path {
 			opts = []WriteOption{Parents(), IfGeneration(0)}
 		}
+		if path == ListDir { // it inherits none
+			acl = &ACL{}
+		}
 		if then.Dir {
 			steps, ops = append(steps, RevertStep{Kind: RecordMkdir, Path: path}), append(ops, OpMkdir(path, opts...))
 		} else {

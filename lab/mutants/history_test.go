@@ -6,6 +6,7 @@ var (
 	undoRights  = catcher{"history", "TestToReadTakesTheRightBothThenAndNow"}
 	undoPurge   = catcher{"history", "TestAPurgeHoldsAtAReplicaThatWasDown"}
 	undoTrimmed = catcher{"history", "TestNothingIsGuessedAcrossWhatWasTrimmed"}
+	undoFlood   = catcher{"history", "TestAFloodThatTheDiskCannotTakeCostsAQuietSubtreeNothing"}
 	undoQueue   = catcher{"history", "TestARevertBringsBackNoEphemeralFileOrQueueItemAndRemovesNone"}
 )
 
@@ -16,6 +17,8 @@ var undoMutants = []mutant{
 	{"H1", "a later version is given in place of one that was trimmed", undoTrimmed, edit("H1-version", ", max(n.Generation, n.ACLGeneration) > revision", "")},
 	{"H1", "a subtree is reverted though some of its events were trimmed", undoTrimmed, never("H1-revert-trimmed")},
 	{"H1", "a quiet subtree is trimmed with a busy one", catcher{"history", "TestABusySubtreeDoesNotPushOutAQuietOnesPast"}, edit("H1-fair", " && k.usage.isOver(r.path)", "")},
+	{"H1", "a flood makes a hole in every path's history", undoFlood, never("H1-thin")},
+	{"H1", "what a flood has lost is not shown", undoFlood, skip("H1-thinned")},
 
 	{"H2", "the right of today is enough", undoRights, edit("H2-then", "v.wasReader(readers, then)", `readers != "?"`)},
 	{"H2", "the right of that time is enough", undoRights, skip("H2-now")},

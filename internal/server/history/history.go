@@ -76,6 +76,8 @@ type History struct {
 	toTidy  chan struct{} // wakes the keeper
 	failing atomic.Bool   // the last write failed, and that has been logged
 
+	hasRecorded atomic.Bool // or has tried to, and so knows what it lacks
+
 	mu      sync.Mutex
 	files   snapshot
 	changed chan struct{} // closed and replaced when any of these changes
@@ -301,7 +303,8 @@ func (h *History) wakeKeeper() {
 // awaitRoom reports whether the history has come under its limit, less a margin, before ctx ended.
 func (h *History) awaitRoom(ctx context.Context) bool {
 	h.wakeKeeper()
-	return h.await(ctx, func() bool { return h.files.size()+2*h.segmentBytes() <= h.limit.Load() })
+	isHopeless := func() bool { return h.limit.Load() < 8*h.segmentBytes() } // and a wait would pin the store's files on a full disk
+	return h.await(ctx, func() bool { return isHopeless() || h.files.size()+2*h.segmentBytes() <= h.limit.Load() }) && !isHopeless()
 }
 
 // report logs the first of a run of failures, and returns whether this was a success.

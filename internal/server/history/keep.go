@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/tallowmere/bastion/internal/clock"
-	"github.com/tallowmere/bastion/internal/pb"
 )
 
 // A keeper rewrites and deletes the finished segments. Nothing else does.
@@ -280,6 +279,11 @@ func (k *keeper) count(segments []*segment) error {
 // fairly (usage.go). The rest holds the newest events of the paths that are over their shares.
 func (k *keeper) trim(ctx context.Context) error {
 	limit := k.limit.Load()
+	if files := k.snapshot(); files.size() > limit/4*3 { // early, since the first count is a long one
+		if err := k.count(files.finished()); err != nil {
+			return err
+		}
+	}
 	for files := k.snapshot(); files.size() > limit/8*7 && len(files.finished()) > 0; files = k.snapshot() {
 		segments := files.finished()
 		if err := k.count(segments); err != nil {
@@ -300,7 +304,7 @@ func (k *keeper) trim(ctx context.Context) error {
 
 func (k *keeper) trimOldest(ctx context.Context, segments []*segment, target int64) (hasTrimmed bool, err error) {
 	isOver := func(r *record) bool {
-		return r.op != pb.HistoryEvent_PURGE && r.op != pb.HistoryEvent_ADMIN && k.usage.isOver(r.path) // mutant:H1-fair
+		return mayBeTrimmed(r.op) && k.usage.isOver(r.path) // mutant:H1-fair
 	}
 	drops := func(r *record) bool {
 		if !isOver(r) {

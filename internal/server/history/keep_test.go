@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -241,6 +242,34 @@ func TestADiskThatHangsOrFailsHoldsUpNoSaveAndItsLossIsMadeGood(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAFloodThatTheDiskCannotTakeCostsAQuietSubtreeNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		slow := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileWrite {
+				time.Sleep(beat / 40)
+			}
+			return nil
+		}))
+		r := newRig(t, 1, Config{FS: slow, Bytes: 64 << 20})
+		m := r.members[0]
+		large := change{path: "/busy/f", value: make([]byte, pb.MaxFile)}
+		const saves, each = 400, 12
+		var revisions []uint64
+		for i := range saves {
+			revisions = append(revisions, r.save(append(slices.Repeat([]change{large}, each), put("/quiet/f", fmt.Sprint(i)))...))
+			if queued := m.queue.bytes.Load(); queued > thinAbove*5/4 {
+				t.Fatalf("%d bytes are waiting", queued)
+			}
+		}
+		time.Sleep(2 * lateAfter)
+		wantCounts(t, m, "/quiet", counts{pb.HistoryEvent_PUT: saves})
+		wantContents(t, m, "/quiet/f", revisions[saves/2], fmt.Sprint(saves/2))
+		if busy := m.count("/busy"); busy[pb.HistoryEvent_TRIMMED] == 0 || busy[pb.HistoryEvent_PUT] == saves*each {
+			t.Errorf("the busy subtree has %v", busy)
+		}
+	})
 }
 
 func TestUsageIsEmptyOnceAllThatWasAddedIsRemoved(t *testing.T) {

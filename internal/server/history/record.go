@@ -3,125 +3,25 @@ package history
 import (
 	"context"
 	"errors"
-	"slices"
-	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-const (
-	// A Save that finds the queue full becomes a hole.
-	maxQueuedChunks = 256
-	maxQueuedBytes  = 64 << 20
-	eventBytes      = 400 // of memory, besides its contents
-
-	// Once events have waited so long, or half fill the queue, the store is read only so often
-	// in a Save for each writer in each top directory. The other events are kept without their contents.
-	lateAfter    = 10 * beat
-	readsIfLate  = 32
-	maxOpenCount = 1024 // blocks in the file that is being appended to, however small they are
-
-	// flushWait is how long a Save that will cut the log waits for its events to be written.
-	flushWait = beat / 10
-)
+// maxOpenCount is how many blocks the file that is being appended to may have, however small they are.
+const maxOpenCount = 1024
 
 var errNoRoom = errors.New("it is over its size")
-
-// A Store is the replica's, as it is just before a Save.
-type Store interface {
-	// Get returns a record's value, or nil, which is good until the next call.
-	Get(key string) ([]byte, error)
-	Close() error
-}
-
-// A Save is what the history is told of one.
-type Save struct {
-	state.Events
-	StoreIndex, Index uint64 // where the store is, and where it will be
-	Flush             bool   // it is about to be made durable, after which the log cannot replay these events
-	View              func() (Store, error)
-}
-
-// A chunk is a Save's events, on their way to the disk.
-type chunk struct {
-	span
-	events  []*pb.HistoryEvent
-	store   Store // nil unless some contents are only there
-	bytes   int64
-	queued  time.Time
-	written chan struct{} // nil unless the Save is a flush
-}
-
-func (c *chunk) close() {
-	if c.store != nil {
-		_ = c.store.Close() // it was only read
-	}
-	if c.written != nil {
-		close(c.written)
-	}
-}
-
-type queue struct {
-	chunks chan *chunk
-	bytes  atomic.Int64
-}
-
-func (q *queue) discard() {
-	for c := range q.chunks {
-		c.close()
-	}
-}
-
-func needsStore(e *pb.HistoryEvent) bool {
-	return e.Old.GetHasContents() && len(e.Old.Contents) < int(e.Old.Size)
-}
-
-// Record takes a Save's events, before the store has that Save. One goroutine makes all the calls. It does not wait, but briefly for a flush.
-func (h *History) Record(s Save) {
-	c := &chunk{events: s.List, queued: time.Now()}
-	c.after = pb.EndOfEntry(s.Revision, max(s.StoreIndex, s.AfterIndex))
-	c.through = pb.EndOfEntry(s.LastRevision, s.Index)
-	for _, e := range s.List {
-		c.bytes += eventBytes + int64(len(e.Old.GetContents()))
-	}
-	if h.queue.bytes.Load() >= maxQueuedBytes || len(h.queue.chunks) == maxQueuedChunks {
-		h.report(errors.New("its disk is too slow"))
-		return
-	}
-	if slices.ContainsFunc(s.List, needsStore) {
-		view, err := s.View()
-		if err != nil {
-			return // the replica is about to stop for that
-		}
-		c.store = view
-	}
-	if s.Flush {
-		c.written = make(chan struct{})
-	}
-	h.queue.bytes.Add(c.bytes)
-	h.queue.chunks <- c
-	if s.Flush {
-		select {
-		case <-c.written:
-		case <-clock.After(flushWait):
-		}
-	}
-}
-
-// EndRecording follows the last Record.
-func (h *History) EndRecording() { close(h.queue.chunks) }
 
 // A recorder appends chunks to the last segment.
 type recorder struct {
 	history *History
 	builder *blockBuilder
 	open    *segmentWriter // nil between segments
+	noted   *chunk         // the last whose trims it has
 	body    []byte         // its memory is used again
 
 	isUnsynced bool // some events are
@@ -136,8 +36,10 @@ func (r *recorder) run(ctx context.Context) {
 			r.abandon()
 		}
 		h.report(err)
+		h.hasRecorded.Store(true)
 		h.queue.bytes.Add(-c.bytes)
 		c.close()
+		r.noted = nil
 	}
 	if r.finish() != nil {
 		r.abandon()
@@ -145,37 +47,41 @@ func (r *recorder) run(ctx context.Context) {
 }
 
 func (r *recorder) write(ctx context.Context, c *chunk) error {
-	h := r.history
-	end := h.snapshot().end()
+	end := r.history.snapshot().end()
+	if r.open != nil {
+		end = r.open.reached
+	}
 	if !end.Before(c.through) { // the log is being replayed
 		return r.syncIfDue(c)
 	}
+	if time.Since(c.queued) > lateAfter {
+		c.thin()
+	}
 	reached := later(end, c.after)
-	if end != reached {
+	if end != reached || c.trims != nil && r.open != nil && !r.open.isDraft {
 		if err := r.finish(); err != nil {
 			return err
 		}
 	}
 	now := timeOfDay()
-	reads := map[[2]string]int{}
 	hasPurge := false
 	for _, e := range c.events {
 		if !reached.Before(e.Position()) {
 			continue
 		}
-		if err := r.begin(ctx, reached, now); err != nil {
+		if err := r.begin(ctx, c, reached, now); err != nil {
 			return err
 		}
 		reached = e.Position()
 		hasPurge = hasPurge || e.Op == pb.HistoryEvent_PURGE
 		if needsStore(e) {
-			r.readContents(c, e, reads)
+			readContents(c.store, e)
 		}
 		if err := r.add(e, now); err != nil {
 			return err
 		}
 	}
-	if err := r.begin(ctx, reached, now); err != nil {
+	if err := r.begin(ctx, c, reached, now); err != nil {
 		return err
 	}
 	r.open.reached = c.through
@@ -188,34 +94,32 @@ func (r *recorder) write(ctx context.Context, c *chunk) error {
 	return r.syncIfDue(c)
 }
 
-// begin sees that there is an open segment, which has come to a position.
-func (r *recorder) begin(ctx context.Context, at pb.Position, now uint64) error {
+// begin sees that there is an open segment, which has come to a position. A thinned
+// chunk's is a draft, which nobody reads until it is finished, since only then does it have its trims.
+func (r *recorder) begin(ctx context.Context, c *chunk, at pb.Position, now uint64) error {
 	if r.open == nil {
-		ctx, cancel := context.WithTimeout(ctx, lateAfter)
+		ctx, cancel := context.WithDeadline(ctx, c.queued.Add(2*lateAfter))
 		defer cancel()
 		if !r.history.awaitRoom(ctx) {
 			return errNoRoom
 		}
-		r.open = r.history.newSegment(at, false, r.builder)
-		if r.open.err == nil {
+		r.open = r.history.newSegment(at, c.trims != nil, r.builder)
+		r.noted = nil
+		if r.open.err == nil && !r.open.isDraft {
 			r.open.err = r.history.dir.sync()
 		}
+	}
+	if r.noted != c {
+		r.noted = c
+		r.open.trims.addAll(c.trims.list()) // mutant:H1-thinned
 	}
 	r.open.setTimes(now, now)
 	return r.open.err
 }
 
-// readContents gives an event the old contents, or else says that it lacks them.
-func (r *recorder) readContents(c *chunk, e *pb.HistoryEvent, reads map[[2]string]int) {
-	if r.history.queue.bytes.Load()-c.bytes > maxQueuedBytes/2 || time.Since(c.queued) > lateAfter {
-		top, _, _ := strings.Cut(e.Path[1:], "/")
-		writer := [2]string{e.Principal, top}
-		if reads[writer]++; reads[writer] > readsIfLate {
-			e.Old.HasContents = false
-			return
-		}
-	}
-	contents, err := c.store.Get(state.ContentsKey(e.Path))
+// readContents gives an event the old contents, until the store is next read, or else says that it lacks them.
+func readContents(store Store, e *pb.HistoryEvent) {
+	contents, err := store.Get(state.ContentsKey(e.Path))
 	e.Old.HasContents = err == nil && xxhash.Sum64(contents) == e.Old.Checksum
 	if e.Old.HasContents {
 		e.Old.Contents = contents
@@ -247,7 +151,9 @@ func (r *recorder) endBlock() error {
 		return w.err
 	}
 	sofar := w.segment
-	h.replace(&sofar, &sofar)
+	if !w.isDraft {
+		h.replace(&sofar, &sofar)
+	}
 	if w.size() >= h.segmentBytes() || len(w.blocks) >= maxOpenCount || w.oldest > sofar.oldest+h.segmentTime() {
 		return r.finish()
 	}
@@ -255,6 +161,12 @@ func (r *recorder) endBlock() error {
 }
 
 func (r *recorder) syncIfDue(c *chunk) error {
+	if r.open != nil && r.open.isDraft {
+		if c.written == nil && len(r.history.queue.chunks) > 0 {
+			return nil
+		}
+		return r.finish()
+	}
 	if r.open == nil || c.written == nil && (!r.isUnsynced || time.Since(r.syncedAt) < beat) {
 		return nil
 	}
@@ -268,7 +180,7 @@ func (r *recorder) finish() error {
 	if r.open == nil {
 		return nil
 	}
-	s, err := r.open.finish(0)
+	s, err := r.open.finish(r.history.trimBytes())
 	if err != nil {
 		return err
 	}
@@ -284,7 +196,7 @@ func (r *recorder) abandon() {
 	if r.open == nil {
 		return
 	}
-	if s := r.open.segment; len(s.blocks) > 0 {
+	if s := r.open.segment; len(s.blocks) > 0 && !r.open.isDraft {
 		s.isOpen = false
 		r.history.replace(&s, &s)
 	}

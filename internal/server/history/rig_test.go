@@ -132,20 +132,30 @@ func (r *rig) give(s Save, changes ...change) {
 		if c.value != nil {
 			e.Old = r.written[c.path]
 			r.written[c.path] = &pb.PastNode{
-				Instance: 1, Generation: r.revision, AclGeneration: 1,
-				HasContents: true, Contents: c.value, Size: uint32(len(c.value)), Checksum: xxhash.Sum64(c.value),
+				Generation: r.revision, Contents: c.value, Size: uint32(len(c.value)), Checksum: xxhash.Sum64(c.value),
 			}
 		}
 		events = append(events, e)
 	}
 	s.LastRevision, s.Index = r.revision, r.index
-	encoded := pb.Encode(&pb.HistoryPage{Events: events})
 	for _, m := range r.members {
-		if own := (&pb.HistoryPage{}); m.History != nil && own.UnmarshalVT(encoded) == nil {
-			s.List = own.Events
+		if m.History != nil {
+			s.List = copyOf(events)
 			m.Record(s)
 		}
 	}
+}
+
+// copyOf shares the contents.
+func copyOf(events []*pb.HistoryEvent) (copies []*pb.HistoryEvent) {
+	for _, e := range events {
+		c := &pb.HistoryEvent{Op: e.Op, Path: e.Path, Revision: e.Revision, Number: e.Number, Time: e.Time}
+		if n := e.Old; n != nil {
+			c.Old = &pb.PastNode{Generation: n.Generation, HasContents: true, Contents: n.Contents, Size: n.Size, Checksum: n.Checksum}
+		}
+		copies = append(copies, c)
+	}
+	return copies
 }
 
 // ask returns all of a query's pages, as an administrator gets them.

@@ -66,7 +66,7 @@ func (h *History) serve(ctx context.Context, call *pb.HistoryCall) (reply *pb.Hi
 func (h *History) IsCopying() bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return len(h.files.segments) == 0 || len(h.unfilled()) > 0
+	return !h.hasRecorded.Load() || len(h.unfilled()) > 0
 }
 
 // againIfReplaced repeats a read that the keeper has overtaken.

@@ -45,6 +45,10 @@ func (ts trimSet) add(t trimmed, r revisions) {
 	ts[t] = r
 }
 
+func mayBeTrimmed(op pb.HistoryEvent_Op) bool {
+	return op != pb.HistoryEvent_PURGE && op != pb.HistoryEvent_ADMIN
+}
+
 // addRecord notes that one has been dropped.
 func (ts trimSet) addRecord(r *record) {
 	t := trimmed{strings.Clone(r.path), pb.HistoryBlock_Trim_PATH}

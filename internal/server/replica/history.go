@@ -151,7 +151,7 @@ func (r *Replica) awaitsHistory(request *pb.AdminRequest) *pb.Error {
 	if copier.Load() == nil || source.Load() == nil {
 		return nil
 	}
-	return pb.Errorf(pb.Code_OVERLOADED, "%s is still copying the history, which %s may be needed for", copier.Load().Name, source.Load().Name)
+	return pb.Errorf(pb.Code_OVERLOADED, "%s is still copying the history, for which %s may be needed; wait, or stop that one", copier.Load().Name, source.Load().Name)
 }
 
 // historyCell is the replica as its history sees it.
