@@ -51,6 +51,10 @@ func writeJSON(w io.Writer, v any) error {
 	if err := enc.Encode(v); err != nil {
 		return err
 	}
+	if !hasLongNumber(line.Bytes()) { // the usual case, and the pattern is slow
+		_, err := w.Write(line.Bytes())
+		return err
+	}
 	_, err := w.Write(jsonScalar.ReplaceAllFunc(line.Bytes(), func(scalar []byte) []byte {
 		if n, err := strconv.ParseUint(string(scalar), 10, 64); err == nil && n >= 1<<53 {
 			return strconv.AppendQuote(nil, string(scalar))
@@ -58,6 +62,20 @@ func writeJSON(w io.Writer, v any) error {
 		return scalar
 	}))
 	return err
+}
+
+// hasLongNumber reports whether text has as many digits in a row as 2^53 does.
+func hasLongNumber(text []byte) bool {
+	digits := 0
+	for _, c := range text {
+		if digits++; c < '0' || c > '9' {
+			digits = 0
+		}
+		if digits == 16 {
+			return true
+		}
+	}
+	return false
 }
 
 // table aligns rows whose cells are separated by tabs.
