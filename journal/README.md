@@ -46,6 +46,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [work](work.md) | bounding what one entry, save or audit does: steps, and a record for each claim |
 | [revocation](revocation.md) | how a forged TLS ticket outlived its proxy's revocation, ticket secrets that expire, and why a proxy carries no administrator |
 | [ports](ports.md) | bounding connections, memory and handshakes for callers: whoever holds most gives way |
+| [history-and-undo](history-and-undo.md) | a record of what each change replaced, kept by every replica, and trimmed fairly |
 | [audits](audits.md) | comparing replicas' states |
 | [horizon](horizon.md) | a failover that voids no cache: the rule, its models, and what it gained |
 | [earlier-changes](earlier-changes.md) | how a replica that has loaded its state gets the record that feeds need |

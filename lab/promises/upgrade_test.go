@@ -54,6 +54,7 @@ func TestLoadThroughUpgradeFromThePreviousRelease(t *testing.T) {
 	judgeWitnesses := tr.load.callWitnesses(addrs(tr.load.doors...), newGate(t))
 	beginEnd, finishEnd := largeEnd.prepare(tr)
 	beginGrant, finishGrant := largeGrant.prepare(tr)
+	c.command("put", "/undone", oldValue).exits(t, 0)
 
 	for i, r := range c.replicas {
 		tr.changeRelease(r, program)
@@ -70,6 +71,7 @@ func TestLoadThroughUpgradeFromThePreviousRelease(t *testing.T) {
 		tr.changeRelease(r, program)
 	}
 	eventually(t, "the version rises by itself", func() bool { return c.version() == int(shipped.Cell.Newest) })
+	c.undoAWriteOverTheOldValue()
 	beginEnd()
 	beginGrant()
 	c.failOver(killed)
@@ -87,6 +89,17 @@ func TestLoadThroughUpgradeFromThePreviousRelease(t *testing.T) {
 	tr.load.finish()
 	judgeWitnesses()
 	c.wantEqualStates()
+}
+
+var oldValue = strings.Repeat("from the previous release ", 100)
+
+// undoAWriteOverTheOldValue shows that the history can bring back what was written before it began.
+func (c *cell) undoAWriteOverTheOldValue() {
+	c.command("put", "/undone-mark", "v").exits(c.t, 0)
+	revision := strings.Fields(c.command("history", "/undone-mark", "--last", "1").exits(c.t, 0).stdout)[1]
+	c.command("put", "/undone", "bad").exits(c.t, 0)
+	c.command("revert", "/undone", "--to", revision).exits(c.t, 0)
+	equal(c.t, "the reverted file", c.command("get", "/undone").exits(c.t, 0).stdout, oldValue)
 }
 
 func newestVersionOf(t *testing.T, program string) (newest int) {

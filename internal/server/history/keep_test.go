@@ -35,6 +35,26 @@ func wantContents(t *testing.T, m *member, path string, revision uint64, want st
 	}
 }
 
+// wantAllTold wants each of a query's events either given, or inside a gap that is shown.
+func wantAllTold(t *testing.T, m *member, q *pb.HistoryQuery) {
+	t.Helper()
+	events, err := m.ask(q)
+	if err != nil {
+		t.Fatal(err)
+	}
+	isTold := map[uint64]bool{}
+	for _, e := range events {
+		for revision := e.Revision; revision <= max(e.Revision, e.Until); revision++ {
+			isTold[revision] = true
+		}
+	}
+	for revision, path := range m.rig.pathAt {
+		if q.Covers(path) && !isTold[revision] {
+			t.Fatalf("%s says nothing in %s of revision %d", m.name, q.Path, revision)
+		}
+	}
+}
+
 func TestABusySubtreeDoesNotPushOutAQuietOnesPast(t *testing.T) {
 	value := strings.Repeat("v", 1000)
 	for _, c := range []struct {
@@ -81,21 +101,19 @@ func TestABusySubtreeDoesNotPushOutAQuietOnesPast(t *testing.T) {
 	}
 }
 
-// Whatever is trimmed, each event is either given or inside a gap that is shown, at a replica that has copied them too.
+// That holds at a replica which has copied them too.
 func TestEveryMissingEventIsInAGapThatIsShown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t, 2, Config{Bytes: MinBytes})
 		r.members[1].stop()
 		dice := rand.New(rand.NewPCG(1, 2))
 		skewed := rand.NewZipf(dice, 1.1, 1, 5000)
-		pathAt := map[uint64]string{}
 		for range 200 {
 			var changes []change
 			for range 100 {
 				n := skewed.Uint64()
 				path := fmt.Sprintf("/t%d/d%d/f%d", n%3, n%50, n)
 				changes = append(changes, put(path, strings.Repeat("v", 1+dice.IntN(2000))))
-				pathAt[r.revision+uint64(len(changes))] = path
 			}
 			r.save(changes...)
 		}
@@ -104,21 +122,7 @@ func TestEveryMissingEventIsInAGapThatIsShown(t *testing.T) {
 		time.Sleep(5 * beat)
 		for _, m := range r.members {
 			for _, q := range []*pb.HistoryQuery{{Path: "/", Recursive: true}, {Path: "/t1/d7", Recursive: true}, {Path: "/t0/d0/f0"}, {Path: "/t1/d0/f100"}} {
-				events, err := m.ask(q)
-				if err != nil {
-					t.Fatal(err)
-				}
-				isTold := map[uint64]bool{}
-				for _, e := range events {
-					for revision := e.Revision; revision <= max(e.Revision, e.Until); revision++ {
-						isTold[revision] = true
-					}
-				}
-				for revision, path := range pathAt {
-					if q.Covers(path) && !isTold[revision] {
-						t.Fatalf("%s says nothing in %s of revision %d", m.name, q.Path, revision)
-					}
-				}
+				wantAllTold(t, m, q)
 			}
 		}
 	})
@@ -269,6 +273,7 @@ func TestAFloodThatTheDiskCannotTakeCostsAQuietSubtreeNothing(t *testing.T) {
 		if busy := m.count("/busy"); busy[pb.HistoryEvent_TRIMMED] == 0 || busy[pb.HistoryEvent_PUT] == saves*each {
 			t.Errorf("the busy subtree has %v", busy)
 		}
+		wantAllTold(t, m, &pb.HistoryQuery{Path: "/busy", Recursive: true})
 	})
 }
 

@@ -165,12 +165,12 @@ func TestARevertBringsBackNoEphemeralFileOrQueueItemAndRemovesNone(t *testing.T)
 func TestNothingIsGuessedAcrossWhatWasTrimmed(t *testing.T) {
 	c := startCell(t, 1, replica.Config{HistoryMiB: 4})
 	value := func(i int) string { return strings.Repeat(fmt.Sprintf("%04d", i), 8<<10) }
-	good := c.do(write("/quiet/f", "good"), write("/busy/f", value(0)), write("/busy/gone", value(0)))
+	good := c.do(write("/quiet/f", "good"), write("/busy/f", value(0)), write("/emptied/gone", value(0)))
 	c.do(write("/quiet/f", "bad"))
 	for i := range 100 {
-		c.do(write("/busy/gone", value(i)))
+		c.do(write("/emptied/gone", value(i)))
 	}
-	c.do(bastion.OpDelete("/busy/gone"))
+	c.do(bastion.OpDelete("/emptied/gone"))
 	var last uint64
 	for i := 1; i <= 400; i++ {
 		last = c.do(write("/busy/f", value(i)), write(fmt.Sprint("/busy/", i%4), value(i)))
@@ -178,9 +178,11 @@ func TestNothingIsGuessedAcrossWhatWasTrimmed(t *testing.T) {
 	c.do(write("/busy/f", "v"))
 	c.wantAt(c.root, "/busy/f", last, value(400))
 	c.refusesAt(c.root, "/busy/f", good, bastion.ErrMissed)
-	c.refusesAt(c.root, "/busy/gone", good, bastion.ErrMissed)
-	_, err := c.root.PlanRevert(c.ctx, "/busy", good)
-	is(t, err, bastion.ErrMissed)
+	c.refusesAt(c.root, "/emptied/gone", good, bastion.ErrMissed)
+	for _, path := range []string{"/busy", "/emptied"} {
+		_, err := c.root.PlanRevert(c.ctx, path, good)
+		is(t, err, bastion.ErrMissed)
+	}
 	if !slices.ContainsFunc(c.records(c.root, "/busy/f"), func(r bastion.Record) bool { return r.Kind == bastion.RecordGap }) {
 		t.Error("the busy file's history shows no gap")
 	}

@@ -24,6 +24,7 @@ type rig struct {
 	index    uint64
 	revision uint64
 	written  map[string]*pb.PastNode // the present node at each path
+	pathAt   map[uint64]string       // by revision
 }
 
 // A member is one of them, and its Cell.
@@ -38,7 +39,7 @@ type member struct {
 var administrator = &pb.Principal{Name: "root", Role: pb.Principal_ADMIN}
 
 func newRig(t *testing.T, members int, cfg Config) *rig {
-	r := &rig{t: t, index: 1, revision: 1, written: map[string]*pb.PastNode{}}
+	r := &rig{t: t, index: 1, revision: 1, written: map[string]*pb.PastNode{}, pathAt: map[uint64]string{}}
 	for i := range members {
 		own := cfg
 		own.Dir, own.Logger = "/history", slog.New(slog.DiscardHandler)
@@ -128,6 +129,7 @@ func (r *rig) give(s Save, changes ...change) {
 	var events []*pb.HistoryEvent
 	for i, c := range changes {
 		r.revision++
+		r.pathAt[r.revision] = c.path
 		e := &pb.HistoryEvent{Op: c.op, Path: c.path, Revision: r.revision, Number: pb.FirstNumberIn(r.index) + uint64(i), Time: timeOfDay()}
 		if c.value != nil {
 			e.Old = r.written[c.path]
