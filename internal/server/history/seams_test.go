@@ -180,12 +180,11 @@ func TestZooKeepersNodesHaveAHistoryButAreNotReverted(t *testing.T) {
 	})
 	defer serving.Wait()
 	defer stop()
-	conn, _, err := zk.Connect([]string{l.Addr().String()}, 10*time.Second, zk.WithLogInfo(false))
+	conn, _, err := zk.Connect([]string{l.Addr().String()}, testcell.Timeout, zk.WithLogInfo(false))
 	is(t, err, nil)
 	defer conn.Close()
 
-	_, _, err = conn.Exists("/")
-	is(t, err, nil)
+	c.until("it has a session", func() bool { return conn.State() == zk.StateHasSession })
 	empty := c.do(write("/other", ""))
 	for path, acl := range map[string][]zk.ACL{"/open": zk.WorldACL(zk.PermAll), "/closed": zk.WorldACL(zk.PermWrite | zk.PermAdmin)} {
 		_, err = conn.Create(path, []byte("one"), 0, acl)
