@@ -44,7 +44,14 @@ A full history must trim as fast as it grows. `BenchmarkAFullHistory` gives the 
 With plain max-min, the long tail of a busy subtree hovered at its shares. It filled the protected half, and was copied at every sweep.
 The median did little, since under a Zipf law it is a hot directory.
 
-SCALED
+`tallowmere` at scale 0.08, alternating with a build that records nothing. The machine's noise is larger than any cost, so this shows only that there is no gross one.
+
+| | without | with |
+|---|---|---|
+| servers' CPU, s | 137, 134, 129 | 138, 128, 112 |
+| worst second, ms | 241, 749, 215 | 106, 1,131, 382 |
+
+By the profile, the main job would pay 18 µs for each of 5,000 writes at five replicas: 34 s in a run of 75, or 6% of 550 s, if its machine were as slow as this one.
 
 Through a proxy, with three replicas on those cores, one run each. The times include the command's start and its session.
 
@@ -63,6 +70,7 @@ JSON lines first came at 47,000 a second, slower than a region makes them. The p
 - The history's files first counted against the cell's cap, as any other files on the disk do. A test of a full cell saw the cap fall. They now count as free, and give way.
 - A Save that found the queue full first became a hole. But a hole concerns every path, so a flood in one subtree could have stopped every revert. Now it is thinned by the same shares, and only a disk that hangs leaves a hole.
 - The first purge rewrote a record in place, and the next record's contents were then read at the wrong offset: from the secret. The first test of a purge found that.
+- A purge that was slow to commit was proposed again, and logged twice. The tests found that on a starved machine. A master now takes each act once.
 
 ## Not done
 

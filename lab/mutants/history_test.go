@@ -26,6 +26,7 @@ var undoMutants = []mutant{
 	{"H2", "a proxy may ask as an administrator", catcher{"replica", "TestAProxyMayAskOnlyForAClientsHistory"}, edit("H2-proxy", "!isTrusted &&", "!isTrusted && isTrusted &&")},
 	{"H2", "purged contents stay on the disk", undoPurge, always("H2-obey")},
 	{"H2", "a purge that was missed is not obeyed", undoPurge, skip("H2-copied-purge")},
+	{"H2", "a purge that is repeated is logged again", catcher{"master", "TestAnActIsLoggedOnceAndOnlyAtAVersionThatHasThem"}, never("H2-once")},
 	{"H2", "a read crosses a purge", undoPurge, never("H2-purged")},
 
 	{"H3", "a revert overlooks a change since its plan", catcher{"history", "TestARevertIsOneNewWriteThatIsPreviewedAndFailsIfTheFilesChange"}, never("H3-meanwhile")},

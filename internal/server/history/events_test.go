@@ -13,10 +13,10 @@ import (
 )
 
 func TestHistorySaysWhoChangedLockedAndLostWhat(t *testing.T) {
-	c := startCell(t, 3, replica.Config{SessionLease: 2 * time.Second, Grace: 5 * time.Second})
+	c := startCell(t, 3, replica.Config{})
 	began := time.Now()
 	c.do(bastion.OpMkdir("/d"), readers("/d", bastion.Everyone))
-	alice, bob := c.as("alice"), c.as("bob")
+	alice, bob := c.as("alice"), c.dial(c.Addrs(), bastion.WithPrincipal("bob", false), bastion.WithLease(3*time.Second))
 	made, err := alice.Write(c.ctx, "/d/sub/f", []byte("one"), bastion.Parents())
 	is(t, err, nil)
 	_, err = bob.Delete(c.ctx, "/d/sub/f")

@@ -40,7 +40,7 @@ func (h *History) serve(ctx context.Context, call *pb.HistoryCall) (reply *pb.Hi
 	case call.Locate:
 		reply.Index, reply.Error = h.cell.Locate()
 	case call.Act != nil:
-		reply.Error = h.cell.ProposeAct(call.Act)
+		reply.Error = h.propose(ctx, call.Act)
 	case !h.await(ctx, func() bool { return h.files.isLoaded }):
 		err = overloaded("this replica has yet to load its history")
 	case call.Status:
@@ -171,14 +171,38 @@ func (h *History) Note(ctx context.Context, principal, detail string) error {
 	return err
 }
 
-// log returns an act's position. A master that is slow to commit it may be asked again, and then logs it twice.
+// findAct returns where one of the last few is. The caller has the lock.
+func (h *History) findAct(id uint64) (at pb.Position, ok bool) {
+	if i := slices.IndexFunc(h.acts, func(a loggedAct) bool { return a.id == id }); i >= 0 {
+		return h.acts[i].at, true
+	}
+	return at, false
+}
+
+// propose is the master's part. It first looks whether an earlier master has logged the act, unless its own history is too slow to say.
+func (h *History) propose(ctx context.Context, act *pb.Act) *pb.Error {
+	index, err := h.cell.Locate()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, beat/2)
+	defer cancel()
+	isLogged := false
+	h.hurry(ctx, func() bool {
+		_, isLogged = h.findAct(act.Id)
+		return isLogged || h.files.end().Index() >= index
+	})
+	if isLogged {
+		return nil
+	}
+	return h.cell.ProposeAct(act)
+}
+
+// log returns an act's position.
 func (h *History) log(ctx context.Context, act *pb.Act) (at pb.Position, err error) {
-	isLogged := func() bool {
-		i := slices.IndexFunc(h.acts, func(a loggedAct) bool { return a.id == act.Id })
-		if i >= 0 {
-			at = h.acts[i].at
-		}
-		return i >= 0
+	isLogged := func() (ok bool) {
+		at, ok = h.findAct(act.Id)
+		return ok
 	}
 	for wait := poll / 8; ctx.Err() == nil; {
 		briefly, cancel := context.WithTimeout(ctx, wait)
