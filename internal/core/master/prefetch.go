@@ -38,7 +38,6 @@ func (m *Master) prefetchAdmitted(calls []passedCall, i int) {
 		if c.isAdmitted {
 			m.prefetcher.AddTouched(c.touches)
 			m.scheduler.sessions.writers.Prefetch(c.change.own.Session)
-			prefetch.Object(c.change.own.Change)
 		}
 	}
 	for _, path := range m.prefetcher.Paths() {

@@ -1,9 +1,5 @@
 package node
 
-// Only the coordinator changes the state, since nearly all its other work reads that, and could not run beside an install
-// anyway. But an entry can be planned beside queries (state/plan.go). So a large master has its next entry planned on
-// another thread, as soon as the one before is installed. That overlaps the commit, and the replies to the earlier entry.
-
 import (
 	"fmt"
 	"slices"
@@ -15,70 +11,6 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// A Planner lends a thread to one job at a time. Only the coordinator calls its methods.
-type Planner interface {
-	// IsWorthwhile reports whether to lend it for an entry with so many commands and interests.
-	IsWorthwhile(items int) bool
-	// Start begins a job. When that is done, the caller of the Node must call Process.
-	Start(job func())
-	IsDone() bool
-	// Wait returns once the job is done.
-	Wait()
-}
-
-// A planAhead is the plan of the master's oldest entry in flight. It is zero if the Planner has not been asked for one.
-type planAhead struct {
-	batch *pb.Batch
-	sum   uint64      // of the state
-	plan  *state.Plan // the Planner's, until that is done
-}
-
-// planNext has the master's next entry planned, unless it is already.
-func (n *Node) planNext() {
-	if n.master != nil && n.ahead.batch == nil {
-		n.startPlan(n.office.term)
-	}
-}
-
-// Settle does what may trail an entry, unless the Planner has. Call it after Process, once the effects are carried out. It needs no Lock.
-func (n *Node) Settle() {
-	if n.ahead.batch == nil {
-		n.state.Settle()
-	}
-}
-
-func (n *Node) startPlan(term uint64) {
-	batch := n.master.OldestInFlight()
-	if batch == nil || n.cfg.Planner == nil {
-		return
-	}
-	if n.cfg.Planner.IsWorthwhile(len(batch.Commands) + len(batch.AddedInterests) + len(batch.RemovedInterests)) {
-		n.ahead = planAhead{batch: batch, sum: n.state.Sum()}
-		st, plan := n.state, &n.ahead.plan
-		n.cfg.Planner.Start(func() {
-			st.Settle()
-			*plan = st.Plan(term, batch)
-		})
-	}
-}
-
-func (n *Node) isPlanning() bool { return n.ahead.batch != nil && !n.cfg.Planner.IsDone() }
-
-// awaitPlanner returns once that has finished with the state.
-func (n *Node) awaitPlanner() {
-	if n.ahead.batch != nil {
-		n.cfg.Planner.Wait()
-	}
-}
-
-// stopReaders must come before anything that writes to what queries read.
-func (n *Node) stopReaders() {
-	n.awaitPlanner()
-	if n.master != nil {
-		n.master.StopShards()
-	}
-}
-
 // applyCommitted applies some of the entries that are committed.
 func (n *Node) applyCommitted() {
 	n.takeNews() // any snapshot comes before the entries that follow it
@@ -88,7 +20,7 @@ func (n *Node) applyCommitted() {
 	n.consensus.ExpectDenseEntries(n.master == nil && n.state.ZKRevision() != 0) // a master has only one in flight
 	var rd consensus.Ready
 	switch {
-	case n.ahead.batch == nil:
+	case n.master == nil || n.ahead.batch == nil:
 		rd = n.consensus.Ready(n.now)
 	case n.isPlanning():
 		rd = n.consensus.ReadyWith(n.now, 0)
@@ -99,13 +31,12 @@ func (n *Node) applyCommitted() {
 	if n.master != nil {
 		n.master.NoteCommitted(n.committedAt)
 	}
-	changesState := func(e consensus.Entry) bool { return e.Data != nil }
 	if slices.ContainsFunc(rd.Committed, changesState) && n.serving(n.now) {
 		n.beginPoll(n.now, false) // first, so that the followers apply them while we do
 	}
 	for i, e := range rd.Committed {
 		if n.halted == nil {
-			n.apply(e, i == len(rd.Committed)-1)
+			n.apply(e, rd.Committed[i+1:])
 			n.sums.add(stateSum{e.Index, n.sum()})
 		}
 	}
@@ -113,6 +44,8 @@ func (n *Node) applyCommitted() {
 	n.dropMasterIfDeposed(n.now)
 	n.takeFetched(n.now)
 }
+
+func changesState(e consensus.Entry) bool { return e.Data != nil }
 
 // An installation is what came of one entry.
 type installation struct {
@@ -124,7 +57,8 @@ type installation struct {
 	unreadable, damage, badContents error
 }
 
-func (n *Node) apply(e consensus.Entry, isLast bool) {
+// apply takes an entry, and those that have been handed out after it.
+func (n *Node) apply(e consensus.Entry, later []consensus.Entry) {
 	if e.Altered != nil {
 		n.diverge(n.now, e.Altered)
 		return
@@ -138,8 +72,12 @@ func (n *Node) apply(e consensus.Entry, isLast bool) {
 		n.waits.Observe(now, e.Index, e.Term, nil, n.state)
 		return
 	}
+	var next consensus.Entry
+	if i := slices.IndexFunc(later, changesState); i >= 0 {
+		next = later[i]
+	}
 	var in installation
-	n.unlocked(func() { in = n.install(now, e, isLast) })
+	n.unlocked(func() { in = n.install(now, e, next) })
 	switch {
 	case in.unreadable != nil:
 		n.Halt(n.now, fmt.Errorf("cannot apply log entry %d: %w", e.Index, in.unreadable))
@@ -153,21 +91,21 @@ func (n *Node) apply(e consensus.Entry, isLast bool) {
 }
 
 // install applies an entry to the state, and gives any master the outcomes. It has no Lock.
-func (n *Node) install(now clock.Instant, e consensus.Entry, isLast bool) (in installation) {
+// Next is the entry that will be installed straight afterwards, if that has Data.
+func (n *Node) install(now clock.Instant, e, next consensus.Entry) (in installation) {
 	defer explainPanic(e.Index)
+	n.awaitPlanner()
 	if in.batch, in.unreadable = n.batchOf(e); in.unreadable != nil {
 		return in
 	}
 	in.rose = in.batch.Version > n.state.Version()
-	n.awaitPlanner()
-	ahead := n.ahead
-	n.ahead = planAhead{}
 	n.state.NoteEventsOf(e.Index)
-	if ahead.batch != in.batch || ahead.sum != n.state.Sum() {
-		ahead.plan = n.state.Plan(e.Term, in.batch)
+	if n.master == nil && next.Altered == nil {
+		n.startDecoding(next)
 	}
+	plan := n.takePlan(e.Term, in.batch)
 	n.stopReaders()
-	in.outcomes = n.state.Install(ahead.plan)
+	in.outcomes = n.state.Install(plan)
 	if in.damage = n.state.Damage(); in.damage != nil {
 		return in
 	}
@@ -179,6 +117,7 @@ func (n *Node) install(now clock.Instant, e consensus.Entry, isLast bool) (in in
 		return in // the sum is not kept waiting for Settle
 	}
 	n.master.Installed(now, in.outcomes)
+	isLast := next.Data == nil
 	if isLast {
 		in.badContents = n.takeContents(now) // while the readers stand still anyway
 	}
@@ -219,7 +158,9 @@ func (n *Node) batchOf(e consensus.Entry) (*pb.Batch, error) {
 	if n.master != nil {
 		return n.master.Committed(e.Data), nil
 	}
-	return state.DecodeEntry(e.Data)
+	decoded := &n.ahead.decoded
+	decoded.decode(e)
+	return decoded.batch, decoded.err
 }
 
 // explainPanic, deferred, adds to a panic the index of the entry that caused it.

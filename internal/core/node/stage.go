@@ -36,6 +36,8 @@ type ConsensusStage struct {
 	consensus    *consensus.Node
 	hasCommitted bool          // entries wait to be applied
 	committedAt  clock.Instant // since when, for operators
+	planner      Planner
+	looked       uint64 // where the log ended when the next entry was last considered for a plan
 	lists        addressLists
 	heartbeat    lastHeartbeat
 	sums         sumHistory
@@ -154,7 +156,7 @@ func (c *ConsensusStage) Step(now clock.Instant) (needsProcess bool) {
 	}
 	o := &c.office
 	mayAnnounce := o.term != 0 && !o.isAnnounced && c.sums.isConfirmed(o.electedWith)
-	return c.hasCommitted || c.hasNews() || c.servingTerm() != o.term || mayAnnounce || o.wasRefused
+	return c.hasCommitted || c.hasNews() || c.servingTerm() != o.term || mayAnnounce || o.wasRefused || c.hasEntryToPlan()
 }
 
 // ConsensusDeadline returns when Step is next needed, if that may be before the next tick.

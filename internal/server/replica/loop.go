@@ -63,7 +63,7 @@ func (r *Replica) pass(alarm *alarm, ticked bool) (more bool) {
 	}
 	r.inputs.delivered.Store(false)
 	defer func() { r.busy += time.Since(began) }()
-	defer r.node.Settle()
+	defer r.node.WorkAhead()
 	r.stage.Lock()
 	defer r.stage.Unlock()
 	r.inputs.runWaiting(r.stage.inputs)

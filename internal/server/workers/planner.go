@@ -1,13 +1,12 @@
 package workers
 
 import (
-	"runtime"
 	"sync/atomic"
 	"time"
 )
 
-// An entry of fewer than leastPlanned items takes less time to plan than to wake a thread and be woken by it.
-const leastPlanned = 64
+// An entry of fewer bytes than leastPlanned takes less time to plan than to wake a thread and be woken by it.
+const leastPlanned = 8 << 10
 
 // A Planner implements node.Planner.
 type Planner struct {
@@ -26,10 +25,8 @@ type plannerJob struct {
 // NewPlanner returns one that calls whenDone after each job, on any goroutine.
 func NewPlanner(whenDone func()) *Planner { return &Planner{whenDone: whenDone} }
 
-// IsWorthwhile implements node.Planner.
-func (p *Planner) IsWorthwhile(items int) bool {
-	return items >= leastPlanned && runtime.GOMAXPROCS(0) > 2
-}
+// LeastBytes implements node.Planner.
+func (p *Planner) LeastBytes() int { return leastPlanned }
 
 // Start implements node.Planner.
 func (p *Planner) Start(do func()) {

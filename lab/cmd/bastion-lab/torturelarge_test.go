@@ -20,7 +20,7 @@ var (
 // is left to invalidate, gives notice and shares reads. The code that does those is as shipped.
 var asIfLarge = []overlay.Patch{
 	{File: "internal/server/replica/replica.go", Old: "Runner: r.shards},", New: "Runner: r.shards, LightLoad: 24}, AlwaysWideFrom: 2,"},
-	{File: "internal/server/workers/planner.go", Old: "leastPlanned = 64", New: "leastPlanned = 1"},
+	{File: "internal/server/workers/planner.go", Old: "leastPlanned = 8 << 10", New: "leastPlanned = 1"},
 	{File: "internal/core/relay/notice.go", Old: "cmp.Or(p.fixed, ", New: "cmp.Or(20*time.Millisecond, "},
 	{File: "internal/core/relay/sharedread.go", Old: "defaultShareFrom = 8", New: "defaultShareFrom = 2"},
 }

@@ -4,6 +4,7 @@ package sim
 // inputs wait for a moment at which the coordinator has given up the lock, and entries are planned at any time.
 
 import (
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -55,7 +56,7 @@ func (s *stages) process(now clock.Instant) (more bool) {
 	s.now, s.isNotified = now, false
 	more = s.replica.node.Process(now)
 	if s.dice == nil || s.dice.IntN(2) == 0 {
-		s.replica.node.Settle()
+		s.replica.node.WorkAhead()
 	}
 	if threads, ok := s.replica.sharded.Runner.(interface{ Wait() (notified bool) }); ok {
 		more = threads.Wait() || more // or time would pass without them
@@ -88,7 +89,12 @@ func (s *stages) Unlock() {
 	}
 }
 
-func (s *stages) IsWorthwhile(int) bool { return s.dice != nil && s.dice.IntN(4) != 0 }
+func (s *stages) LeastBytes() int {
+	if s.dice == nil || s.dice.IntN(4) == 0 {
+		return math.MaxInt
+	}
+	return 0
+}
 
 func (s *stages) Start(job func()) {
 	s.job = job
