@@ -30,7 +30,7 @@ type clientChange struct {
 
 // Screen uses nothing but the batch, and so may run beside any Master.
 func Screen(up *pb.Uplink) Screened {
-	s := Screened{Uplink: up, usesCaches: wide.UsesCaches(up)}
+	s := Screened{Uplink: up, usesCaches: wide.UsesCaches(up)} // mutant:contact-receive
 	if up.Reads {
 		s.queries = up.Calls
 		return s

@@ -207,6 +207,8 @@ func TestNoRenewalOvertakesAWideInvalidation(t *testing.T) {
 	r.interested([]uint64{cacher}, 1)
 	r.takeOver()
 	r.introduce(cacher)
+	r.master.Tick(r.now) // so that nothing is left for the KeepAlive to wait behind
+	r.renewals()
 	r.beginWrite(writer, numbered(0))
 	r.now = r.now.Add(time.Millisecond)
 	r.keepAlive(cacher)
@@ -227,7 +229,7 @@ func TestNoRenewalOvertakesAWideInvalidation(t *testing.T) {
 func TestRemovalOvertakesNoGatheredRead(t *testing.T) {
 	r, a, _ := newGatheringRig(t)
 	var forgets []*pb.Forget
-	for i := range 600 { // whose interests fill more than one entry
+	for i := range 2000 { // whose interests fill more than one entry, and are posted in several parts
 		name := fmt.Sprintf("/%0200d/%0200d", i, i)
 		forgets = append(forgets, &pb.Forget{Name: name, Interest: 1})
 		r.send(a, &pb.Request{Read: &pb.Read{Name: name, Interest: 1, First: true}})
@@ -235,6 +237,9 @@ func TestRemovalOvertakesNoGatheredRead(t *testing.T) {
 	r.send(a, &pb.Request{Forgets: forgets[len(forgets)-1:]})
 	r.master.Receive(r.now, link, &pb.Uplink{Epoch: r.master.Epoch(), Calls: r.unsent})
 	r.unsent = nil
+	for r.master.StartShards(); r.runner.step(r.runner.shards[0]); { // the coordinator takes whatever is posted at once
+		r.master.Collect(r.now)
+	}
 	r.finish()
 	if n := r.state.Size().Interests; n != len(forgets)-1 {
 		t.Errorf("%d interests are left, of %d", n, len(forgets))

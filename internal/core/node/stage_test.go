@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -13,6 +14,9 @@ func TestSumThatComesWhileTheMasterAppliesIsCounted(t *testing.T) {
 	var replies []*pb.PeerMessage
 	early := 0
 	master.whileUnlocked = func() {
+		if early > 0 {
+			return
+		}
 		for _, follower := range rs[1:] { // they are quicker, and apply the entry first
 			c.network = func(m *pb.PeerMessage) *pb.PeerMessage {
 				if m.Kind != pb.PeerMessage_POLL_REPLY {
@@ -40,7 +44,7 @@ func TestSumThatComesWhileTheMasterAppliesIsCounted(t *testing.T) {
 		master.sent = nil
 		c.run(time.Millisecond)
 	}
-	if len(master.sent) == 0 {
+	if !slices.ContainsFunc(master.sent, func(d *pb.Downlink) bool { return len(d.Replies) > 0 }) {
 		t.Error("the reply waits for another poll")
 	}
 }

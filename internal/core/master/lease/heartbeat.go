@@ -132,7 +132,7 @@ func (t *Table) Receive(now clock.Instant, l *link.Link, up *pb.Uplink) *Streak 
 	if l.ProxyID == 0 && up.ProxyId != 0 {
 		l.ProxyID = up.ProxyId // mutant:contact-proxy
 	}
-	if up.Echo { // mutant:contact-receive
+	if up.Echo {
 		t.hearEcho(now, l.ProxyID, up)
 	}
 	if len(up.KeepAlives.GetSessions()) == 0 {
