@@ -124,6 +124,9 @@ func (n *Node) takePlan(term uint64, batch *pb.Batch) *state.Plan {
 	if !isPlanned {
 		return n.state.Plan(term, batch)
 	}
+	if n.master != nil {
+		n.state.Prefetch(ahead.plan) // from the Planner's core, before the readers stop
+	}
 	return ahead.plan
 }
 
