@@ -1,55 +1,44 @@
 # A master in stages
 
-This is a design, and the interfaces that its builders have to keep to. The table at the end says what is built.
+**In short.** Consensus, the planning of entries and the work of each request now run beside the coordinator. A change of `region`'s burst costs that goroutine about 10 µs,
+where it cost 19, against a roofline of 2. A lone caller is no slower. The coordinator still invalidates, orders, installs and replies.
 
 ## The problem
 
-One goroutine, the coordinator, does all the work of every change, and the shards stand still whenever it touches the state or begins an invalidation ([shards](shards.md)).
-`region` at scale 1 fills it ([region-machines](region-machines.md)). A review of `1c4515cb` put a change of the burst at 13.8 µs, against a roofline of 2, with a flat profile.
-Its emulation, which had no sockets, raft, disk or contention, carried twice the burst once shards did the work of each request and the applier planned beside them.
+One goroutine, the coordinator, did all the work of every change, and the shards stood still whenever it touched the state or began an invalidation ([shards](shards.md)).
+`region` at scale 1 filled it ([region-machines](region-machines.md), [packed](packed.md)): it needs 22,000 changes a second, and 54,000 in bursts. A full master was also late with its heartbeats and polls.
 
 One log stays, so that transactions, feeds, sums and backups keep their meaning.
 
 ## The stages
 
 ```text
- links ─▶ shard ×N ── Run ──▶ sequencer ── entry ──▶ consensus ── committed ──▶ applier ─▶ indexer, saver
-            ▲  │                                         │                         │
-            │  └─ Downlink + Needs ─▶ outbox ◀─ Evidence ┘                         │
-            └──────────────────────────── Outcomes ────────────────────────────────┘
+ links ─▶ shard ×N ── admitted changes ──▶ coordinator ── entry ──▶ consensus ─▶ peers, log
+             │                              │  ▲   ▲                  │  ▲
+             │                      batch ──▼  │   └── committed ─────┘  │
+             │                            planner      replies ─▶ outbox, which waits for evidence
+             └── renewals, answers to reads ──────────────────────▶
 ```
 
-| stage | alone owns | reads | never |
+| stage | alone owns | reads | where |
 |---|---|---|---|
-| shard | its links, their parked reads and replies, the changes that came by them | a `View` | waits for another shard |
-| sequencer | the order of runs, the shares of the log, the entries in flight | no state at all | looks inside a run |
-| consensus | raft, polls, failure detection | sums that it is given | waits for the applier |
-| applier | the state | | holds the state for longer than an install |
-| keeper | the master's own work: expiries, lock-delays, reaping, audits | a `View` | It is a shard with no links. |
+| shard | its links' batches, their reads and renewals, and changes until they are admitted | a `View` | `master/worker.go` |
+| coordinator | invalidations, the order of changes, replies, the master's own work; every write to the state | | `master/change.go`, `node/apply.go` |
+| planner | the next entry's plan, or on a follower its decoding | a `View` | `node/planner.go` |
+| consensus | raft, polls, failure detection, sums, the outbox | no state at all | `node/stage.go` |
 
-Three tables cross shards, since clients move and names are shared. Each is a package with its own striped locks, and no lock is held across a call out of it.
+Shards are stopped for an install, for a tick, and for what is rare. Three tables cross them, each behind locks that are held briefly: the pending names, the leases, and admission.
 
-| table | striped by | has |
-|---|---|---|
-| pending names | name | the count of changes on their way, the open invalidation, parked watchers |
-| leases | session | leases, route, what is owed |
-| changes in flight | session | each request that is admitted and not yet installed (F3), and ZooKeeper's turns |
+A small cell takes the same steps, but whoever has an input takes the step itself if the stage is free, and the coordinator takes those of shards and planner while they have little to do.
+The simulator draws which stage steps next, and also runs shards on threads. While the coordinator does not hold the consensus stage's lock its pointer to that is nil, so a slip panics.
 
-## The interfaces
+## Where this left the first design
 
-Each stage is a pure core with one method, `Step(now, inbox) outbox`. The replica gives each a goroutine and a bounded queue; the simulator picks which steps next.
-A small cell runs the same steps in turn on one goroutine, so that a lone caller pays for no waking. That is the only difference.
+That had an applier with its own goroutine, a sequencer that read no state, and shards that did all the rest.
 
-| message | from, to | has |
-|---|---|---|
-| `Run` | shard, sequencer | the shard's number for it; one principal; encoded commands; interests gained and lost; its work and bytes |
-| `Committed` | consensus, applier | entries, in order. The master's own come with the runs that they were made of, so they are not decoded. |
-| `Outcomes` | applier, shard | a run's number, an outcome for each command, and the index and sum after its entry |
-| `Wake` | shard, shard | reads or changes of that shard which a pending name had held |
-| `Needs` | shard, outbox | the poll and the index that a batch of answers waits for (L1, V4) |
-
-`View` has the state's queries and nothing else. A shard takes it for one step, of bounded work, and nothing that it returns may outlive that step: an install moves items in their slabs.
-`Plan(view, entry)` writes nothing that a query reads. `Install(plan)` panics unless the state's sum is the one that the plan was made from.
+- **The coordinator installs.** Nearly all its other work reads the state, so it could not have run beside an install. What can overlap is the plan, which is two thirds of applying, and which need not wait for the commit.
+- **A stuck loop still silences its replica.** With heartbeats on their own goroutine, a master that served nothing would have stayed in office for ever. The stage stops once the loop has not passed for an election timeout.
+- **Only the coordinator invalidates,** but beside running shards. That is 0.9 µs of a change, since names that nobody caches have none.
 
 ## The rules, and what the model showed
 
@@ -71,31 +60,60 @@ The model allows more than the review assumed.
 
 - **A change need not hold the `View` while it invalidates.** Entries may be installed between marking, listing and registering. Only reads must be atomic against an install. So a long list of cachers need not delay the applier.
 - **A lease needs no lock,** if a change registers its debt and then reads the lease, while a renewal extends the lease and then looks for debts (`LOCKS=0`). KeepAlives are most of a master's messages, so try this if the stripes contend.
-  The same order serves a wide invalidation: queue it on every link, and only then read the leases.
+  The code has locks.
 - **Refusing leave to a first read needs no new rule.** `cache.pml` already lets any read be answered without an interest, except a watch that has no news.
 
-Not modelled: that a change is admitted once when its client moves between shards (the lanes still keep P8), wide invalidations on threads, and revocations on threads. Model the last two before shards invalidate.
+[`shards.pml`](../model/shards.pml) has summaries, parked watchers, wide invalidations and revocations beside running shards. It was written after the code, and found nothing in it.
+The last two begin in a stop, and the shards go on only once the coordinator's links are flushed. Shards that invalidated would need a new model of those.
+Not modelled: that a change is admitted once when its client moves between shards. One table under one lock does that, and the lanes keep P8 whatever it does.
 
-### What else rests on an invalidation
+## What each step gained
 
-By reading, for the step that skips it. ZooKeeper's writes already do so (`commitZK`), and should then share the code.
+A packed run on seven cores fills the drivers first: they were 26 s late. So these are from `go test ./internal/test/burst -bench . -benchtime 1x`: one real replica, with sockets and disk,
+and 60 stand-ins for proxies that send the burst's mix at some rate. It has 120,000 sessions, no followers and no TLS, and checks no answer.
+Each figure is one run, on seven cores of a machine with a load average of 50 to 110, which gave the work of about five. CPU for each change is from profiles, and is steadier than the rates.
 
-- **A restore's waits (R1).** A change that touches a name is held only because it must be redone with an invalidation. So the state must go on asking for one while writes or locks are blocked.
-- **Deletions.** `deletesPendingName` keeps a flood of deletions of one name from all counting as freeing room. They must still mark it.
-- **Parked reads.** Watchers of absent names, and reads that wait for contents, have no interest. The outcome must name what changed, as `Unannounced` does; but by name and not by path, or waking costs as much as was saved.
-- **The applier gains a lookup** of the name's interests, on every replica, which must be prefetched. So the step pays once shards contend for pending names, and perhaps not before.
+| after | most changes a second | coordinator's µs for each; roofline 2 | its busy share at 27,000 a second |
+|---|---|---|---|
+| `4cb00e58` | 39,000 to 44,000 | 18.8 | 0.65 |
+| "node: consensus is a stage of its own, and a large master plans ahead", with a plan that was still empty | 32,000 to 45,000 | 17.7 | 0.71 |
+| "master: shards get batches straight from the links, and admit changes", and no invalidation of uncached names | 44,000 to 51,000 | 13.1 | 0.61 |
+| real plans | 57,000, when the cores ran out | 11.3 | 0.48 |
+| "node: followers plan ahead too", with commands measured by their shards | 60,500, likewise | 9.7 | 0.53 |
 
-## The order of building
+The first step gained no throughput, as a sole replica has little consensus to move. It is what keeps a full master from looking sick.
 
-Each step passes the tests alone, and is measured with `bastion-lab run --packed` ([packed](packed.md)).
+A lone caller, in cells of three of both programs that ran at once and were called in turn, 4,000 times each, twice:
+
+| median, ms | `4cb00e58` | now |
+|---|---|---|
+| a write | 1.17, 1.08 | 1.17, 1.08 |
+| a check of a sequencer | 0.58, 0.53 | 0.52, 0.49 |
+
+## What is left
+
+| of the coordinator's 9.7 µs | µs | what would move it |
+|---|---|---|
+| install | 2.6 | It misses the cache on what the planner's core has read. One thread for both would be quicker, once the coordinator has nothing else to do. |
+| finish and flush | 2.3 | replies and release by shards: about 1.1. Their replies would have to keep the poll of their commit. |
+| taking admitted changes, and invalidating | 1.7 | shards that invalidate: about 0.9 |
+| encoding and proposing | 1.0 | runs that shards encode: about 0.5 |
+| waiting for shards to stop | 0.7 | less on idle cores |
+| taking changes for the store | 0.7 | |
+
+A plan takes 5 µs and cannot overlap an install, so all of those together would stop at about 8 µs. Beyond that, entries must be planned in parts, side by side.
+To make and encode answers is about 5% of the master's CPU, and none of it is the coordinator's. System calls to write them are a fifth.
 
 | step | built |
 |---|---|
 | a million revisions a second | [yes](wide-ranges.md) |
-| no invalidation of names that nobody caches | no |
+| no invalidation of names that nobody caches | yes |
 | no interest for a name that is read once | [yes](first-reads.md), in the clients |
-| plan, then install | no |
-| the applier's goroutine, and consensus's | no |
-| shards admit; shards invalidate; runs, and replies by shards. Meetings and gathering go. | no |
-| the index of children and the feeds' record trail the state | no |
+| plan, then install | yes |
+| consensus's goroutine | yes |
+| the applier's goroutine | for planning only |
+| shards admit. Meetings, turns and gathering go. | yes |
+| shards invalidate | no |
+| runs, and replies by shards | no |
+| the index of children and the feeds' record trail the state | yes |
 | answers encoded straight into the link's buffer | no |

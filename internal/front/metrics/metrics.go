@@ -158,8 +158,9 @@ func (out scrape) replica(v *replica.Metrics) {
 	out.counter("replica_elections_won_total", "Times that this replica has become master.", v.ElectionsWon)
 	out.counter("replica_audit_disagreements_total", "Audits in which another replica's hash was not this one's.", v.Disagreements)
 	out.histogram("replica_log_write_seconds", "Time to write a group of entries to the log and sync it.", &v.LogWrites)
-	const busyHelp = "Time that a part has spent working. The coordinator's includes the time for which its shards ran."
+	const busyHelp = "Time that a part has spent working. The coordinator's includes what it does for the other parts under a light load."
 	out.seconds("busy_seconds_total", busyHelp, v.LoopBusy, "part", "coordinator")
+	out.seconds("busy_seconds_total", busyHelp, v.PlannerBusy, "part", "planner")
 	for writer, busy := range v.WritersBusy {
 		out.seconds("busy_seconds_total", busyHelp, busy, "part", "writer"+strconv.Itoa(writer))
 	}

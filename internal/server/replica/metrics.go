@@ -18,7 +18,8 @@ type Metrics struct {
 	LogWrites stats.Histogram // each group, with its sync
 	Disk      *DiskMetrics    // nil if it has not been measured
 
-	LoopBusy    time.Duration // with the time for which it has run shards, or waited for them
+	LoopBusy    time.Duration // with the time for which it has done the work of shards or of the planner, or waited for them
+	PlannerBusy time.Duration
 	ShardsBusy  []time.Duration
 	WritersBusy []time.Duration // those of the links
 }
@@ -28,7 +29,7 @@ func (r *Replica) publishMetrics(now clock.Instant) {
 	for i := range writers {
 		writers[i] = time.Duration(r.toProxies[i].busy.Load())
 	}
-	r.metrics.Store(&Metrics{r.node.Metrics(now), now, r.logWrites, r.watch.latest.Load(), r.busy, r.shards.Busy(), writers})
+	r.metrics.Store(&Metrics{r.node.Metrics(now), now, r.logWrites, r.watch.latest.Load(), r.busy, r.planner.Busy(), r.shards.Busy(), writers})
 }
 
 // Metrics returns the latest snapshot.

@@ -297,6 +297,7 @@ func runBurst(b *testing.B, r *replica.Replica, links []*burstLink, rate float64
 	b.ReportMetric(reads[len(reads)*99/100].Seconds()*1000, "read-p99-ms")
 	b.ReportMetric(float64(failed), "failed")
 	b.ReportMetric((after.LoopBusy-before.LoopBusy).Seconds()/took.Seconds(), "loop")
+	b.ReportMetric((after.PlannerBusy-before.PlannerBusy).Seconds()/took.Seconds(), "planner")
 	b.ReportMetric(shards.Seconds()/took.Seconds(), "shards")
 	b.ReportMetric(cpu.Seconds()/took.Seconds(), "cores")
 }
