@@ -22,7 +22,7 @@ func (n *Node) applyCommitted() {
 	switch {
 	case n.master == nil || n.ahead.batch == nil:
 		rd = n.consensus.Ready(n.now)
-	case n.isPlanning():
+	case n.waitsForPlan():
 		rd = n.consensus.ReadyWith(n.now, 0)
 	default:
 		rd = n.consensus.ReadyWith(n.now, 1) // so that the next can be planned meanwhile

@@ -132,6 +132,12 @@ func (n *Node) takePlan(term uint64, batch *pb.Batch) *state.Plan {
 
 func (n *Node) isPlanning() bool { return n.ahead.hasJob && !n.cfg.Planner.IsDone() }
 
+// waitsForPlan reports whether a committed entry must wait while the coordinator does other work.
+// If there is little of that, it takes over a plan that the thread has yet to begin.
+func (n *Node) waitsForPlan() bool {
+	return n.master != nil && n.isPlanning() && !n.master.HasLightLoad()
+}
+
 // awaitPlanner returns once that has finished with the state.
 func (n *Node) awaitPlanner() {
 	if n.ahead.hasJob {
