@@ -17,6 +17,7 @@ A master has a *term clock*. It is its own clock, counted from when it took offi
 2. **Every renewal bears the term clock** as its KeepAlive reached the master. The reply to an `Open` counts as one. Its *horizon* is that time plus `LessDrift` of its cache lease.
 3. **Every renewal names the earlier epochs** in the log, newest first, back to the last that made a change. The oldest has the time of its last change, or zero. The replicated state keeps the list, of up to four.
    A change is any command with an invalidated name, and the rise of the cell's version.
+   So is the master's removal of an interest, which the models lack: [an independent test](runs/check-of-caches-and-stages.md) found a stale read by that.
 4. **A client keeps a lapsed cache** if all of these hold. It still applies the renewal's invalidations first (C5).
    - The last renewal that it *received* had an epoch and a time, and came before its own cache lease had run out.
    - The new renewal has an epoch, and names that earlier epoch.

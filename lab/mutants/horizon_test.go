@@ -31,6 +31,8 @@ var horizonMutants = []mutant{
 		skip("C6-anyEpoch")},
 	{"C6", "the rise of the version is no change", recentEpochs,
 		edit("C6-riseUntimed", " || raisesVersion", "")},
+	{"C6", "an interest that the master takes away is no change", script("cache_horizon_interest"),
+		edit("C6-takesInterest", "in.Number == AnyInterest", "false")},
 	{"C6", "the horizon is counted from later than the master waits", script("cache_horizon"),
 		edit("C6-horizonAt", "a.at", "a.at.Add(w.leases.LongestCacheLease())")},
 	{"C6", "renewals that share a horizon have the latest", catcher{"master", "TestRenewalsInTheShortFormHaveTheEarliestHorizon"},

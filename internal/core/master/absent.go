@@ -8,7 +8,6 @@ package master
 // below a directory. So a change still waits for such a cacher, which then loses its interest.
 
 import (
-	"math"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -108,7 +107,7 @@ func (m *Master) dropInterestsWithoutRight(slow slowInvalidation) {
 	left := maxTurnCachers
 	for sess := range m.state.Interests.Sessions(slow.name) {
 		if !m.state.Access.MayReadNear(sess, slow.name) {
-			m.batcher.removeInterest(sess, slow.name, math.MaxUint64)
+			m.batcher.removeInterest(sess, slow.name, state.AnyInterest)
 		}
 		left--
 		if left == 0 {

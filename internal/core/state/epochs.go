@@ -17,6 +17,9 @@ const (
 	HorizonVersion = 8
 	// maxRecentEpochs bounds what every renewal carries. To leave out the oldest is always safe.
 	maxRecentEpochs = 4
+
+	// AnyInterest is the number by which a master removes an interest that its session has not given up.
+	AnyInterest = math.MaxUint64
 )
 
 // RecentEpochs are those of the last entries, newest first. None but the oldest of them has made a change.
@@ -32,6 +35,7 @@ func (s *View) RecentEpochs() RecentEpochs {
 }
 
 // noteEpoch takes an entry that was committed in its own epoch. A rise of the version counts as a change, since it may revoke a right (A5).
+// So does an interest that the master takes away: its session may still have a copy, of whose change no later master would tell it.
 func (m *cellMeta) noteEpoch(b *pb.Batch, raisesVersion bool) {
 	if m.version < HorizonVersion {
 		return
@@ -45,7 +49,8 @@ func (m *cellMeta) noteEpoch(b *pb.Batch, raisesVersion bool) {
 		r.ChangedAt = 0
 	}
 	changes := slices.ContainsFunc(b.Commands, func(c *pb.Command) bool { return len(c.Invalidated) > 0 })
-	if changes || raisesVersion { // mutant:C6-riseUntimed
+	takesInterest := slices.ContainsFunc(b.RemovedInterests, func(in *pb.Interest) bool { return in.Number == AnyInterest }) // mutant:C6-takesInterest
+	if changes || takesInterest || raisesVersion {                                                                           // mutant:C6-riseUntimed
 		r.Epochs = r.Epochs[:1] // mutant:C6-anyEpoch
 		r.ChangedAt = cmp.Or(b.TermClock, math.MaxInt64)
 	}
