@@ -57,6 +57,7 @@ type replica struct {
 	damage    error      // which fails a test that leaves it here
 	halt      error      // likewise
 
+	planner       sleepyPlanner
 	whileUnlocked func() // if set, is called whenever the coordinator gives up the lock
 }
 
@@ -87,6 +88,9 @@ func newCellWith(t *testing.T, size int, electionTimeout time.Duration, seeds ..
 		if strings.HasPrefix(t.Name(), "TestAnswersThatShardsMakeAside") {
 			cfg.Shards = master.Shards{Count: 2, Runner: eagerRunner{}, LightLoad: master.NeverLight}
 		}
+		if strings.HasPrefix(t.Name(), "TestPlann") {
+			cfg.Planner = &r.planner
+		}
 		r.position, r.logging = founding, consensus.NewWitness(&r.witness)
 		if r.node, err = node.New(c.now, cfg, consensus.Disk{Position: founding, Witness: r.logging}, r.state, r); err != nil {
 			t.Fatal(err)
@@ -108,6 +112,7 @@ func (c *cell) run(d time.Duration) {
 			r.takeInbox()
 			r.node.Tick(c.now)
 			r.node.Process(c.now)
+			r.node.WorkAhead()
 		}
 	}
 }

@@ -56,6 +56,7 @@ func (n *Node) planNext() {
 	case n.cfg.Planner == nil || n.halted != nil || n.ahead.batch != nil:
 	case n.master != nil:
 		n.startPlan(n.office.term)
+	case n.consensus.Position().Index < n.commits.replayed: // if the last run died of an entry, a master may yet replace that
 	case n.incoming == nil:
 		n.ahead.next = n.consensus.Upcoming(n.cfg.Planner.LeastBytes())
 	}
