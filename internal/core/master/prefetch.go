@@ -57,18 +57,23 @@ func prefetchChanges(changes []*change) {
 	}
 }
 
-func (m *Master) prefetchToFinish(changes []*change) {
+func (m *Master) prefetchToFinish(changes []*change, outcomes []state.Outcome) {
 	if len(changes) == 1 {
 		return
 	}
 	prefetchChanges(changes)
-	for _, ch := range changes {
+	for i, ch := range changes {
+		prefetch.Object(ch.command.Change)
 		prefetch.Slice(ch.command.Invalidated)
+		prefetch.Object(outcomes[i].Reply)
+		prefetch.Slice(outcomes[i].Unannounced)
 		m.scheduler.sessions.writers.Prefetch(ch.command.Session)
 	}
-	for _, ch := range changes {
-		for _, name := range ch.command.Invalidated {
-			m.invalidator.pending.stripeOf(name).Prefetch(name)
+	for i, ch := range changes {
+		for _, names := range [...][]string{ch.command.Invalidated, outcomes[i].Unannounced} {
+			for _, name := range names {
+				m.invalidator.pending.stripeOf(name).Prefetch(name)
+			}
 		}
 	}
 	for _, ch := range changes {
