@@ -41,7 +41,7 @@ One test loads two replicas in turn, each taking pieces from the other while tha
 
 ## Cost
 
-`BenchmarkPieceOfEarlierChanges`, on a machine that others kept busy: a piece of small writes took the giver's loop 0.87 ms, and the taker's 0.72 ms.
+`BenchmarkPieceOfEarlierChanges`, on a machine that others kept busy: a piece of small writes took the giver's loop 0.40 to 0.49 ms, and the taker's 0.55 to 0.58 ms, in three runs. An earlier run, on busier cores, gave 0.87 and 0.72.
 The giver rests 2 ms after each piece, and the master is asked last.
 
 ## Not done

@@ -79,3 +79,18 @@ func TestSlowShowsWaitsThatNameNoCacher(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowSaysHowAChangesTimeDivided(t *testing.T) {
+	parts := []*pb.SlowChange_Part{{Cause: "queue", Seconds: 0.1}, {Cause: "commit", Seconds: 0.4}, {Cause: "poll", Seconds: 0.001}}
+	text := slowWritesText(&pb.SlowWrites{
+		Epoch:         7,
+		Recent:        []*pb.SlowWrite{{Name: "/f", Epoch: 7, WaitedSeconds: 2, InheritedSeconds: 0.5}},
+		RecentChanges: []*pb.SlowChange{{Kind: "write", Name: "/a\nb", Epoch: 7, Cause: "refused", Refusal: "no room; try again", Unfinished: true}},
+		WorstChanges:  []*pb.SlowChange{{Kind: "release", Epoch: 6, Master: "r1", WaitedSeconds: 0.501, Cause: "commit", Parts: parts, SlowestSyncSeconds: 0.39}},
+	})
+	for _, want := range []string{"2s (500ms inherited)", `"write /a\nb"`, "; no room; unfinished\n", "commit 400ms, queue 100ms; r1's slowest sync took 390ms; epoch 6\n"} {
+		if !strings.Contains(text, want) {
+			t.Errorf("no %q in:\n%s", want, text)
+		}
+	}
+}

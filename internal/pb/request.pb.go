@@ -325,13 +325,15 @@ type Request struct {
 	Question *Question              `protobuf:"bytes,9,opt,name=question,proto3" json:"question,omitempty"` // nor does this
 	Usage    *UsageQuery            `protobuf:"bytes,10,opt,name=usage,proto3" json:"usage,omitempty"`
 	// Nanoseconds for which the caller will wait, if not for ever. A proxy sheds a call that it could not pass on in time.
-	Timeout       int64         `protobuf:"varint,11,opt,name=timeout,json=patience,proto3" json:"timeout,omitempty"`
-	Revalidate    *Revalidate   `protobuf:"bytes,12,opt,name=revalidate,proto3" json:"revalidate,omitempty"`
-	Forgets       []*Forget     `protobuf:"bytes,13,rep,name=forgets,proto3" json:"forgets,omitempty"`     // answered once the interests are gone
-	Checksum      uint32        `protobuf:"fixed32,14,opt,name=checksum,proto3" json:"checksum,omitempty"` // optional: the master refuses an altered request as OVERLOADED. See proto/README.md.
-	Feed          *Feed         `protobuf:"bytes,15,opt,name=feed,proto3" json:"feed,omitempty"`
-	History       *HistoryQuery `protobuf:"bytes,67,opt,name=history,proto3" json:"history,omitempty"`
-	ZkRead        *ZKCall       `protobuf:"bytes,48,opt,name=zk_read,json=zkRead,proto3" json:"zk_read,omitempty"` // from cell version 5
+	Timeout    int64         `protobuf:"varint,11,opt,name=timeout,json=patience,proto3" json:"timeout,omitempty"`
+	Revalidate *Revalidate   `protobuf:"bytes,12,opt,name=revalidate,proto3" json:"revalidate,omitempty"`
+	Forgets    []*Forget     `protobuf:"bytes,13,rep,name=forgets,proto3" json:"forgets,omitempty"`     // answered once the interests are gone
+	Checksum   uint32        `protobuf:"fixed32,14,opt,name=checksum,proto3" json:"checksum,omitempty"` // optional: the master refuses an altered request as OVERLOADED. See proto/README.md.
+	Feed       *Feed         `protobuf:"bytes,15,opt,name=feed,proto3" json:"feed,omitempty"`
+	History    *HistoryQuery `protobuf:"bytes,67,opt,name=history,proto3" json:"history,omitempty"`
+	ZkRead     *ZKCall       `protobuf:"bytes,48,opt,name=zk_read,json=zkRead,proto3" json:"zk_read,omitempty"` // from cell version 5
+	// Optional, and for operators only: how long a change has been unanswered, when it is first sent on a later connection.
+	WaitedMillis  uint32 `protobuf:"varint,68,opt,name=waited_millis,json=waitedMillis,proto3" json:"waited_millis,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -483,6 +485,13 @@ func (x *Request) GetZkRead() *ZKCall {
 		return x.ZkRead
 	}
 	return nil
+}
+
+func (x *Request) GetWaitedMillis() uint32 {
+	if x != nil {
+		return x.WaitedMillis
+	}
+	return 0
 }
 
 // A Reply answers the request of the same id.
@@ -3801,7 +3810,7 @@ var File_request_proto protoreflect.FileDescriptor
 const file_request_proto_rawDesc = "" +
 	"\n" +
 	"\rrequest.proto\x12\n" +
-	"bastion.v1\x1a\rhistory.proto\x1a\x0equestion.proto\x1a\x0fzookeeper.proto\"\xb2\x05\n" +
+	"bastion.v1\x1a\rhistory.proto\x1a\x0equestion.proto\x1a\x0fzookeeper.proto\"\xd7\x05\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x04open\x18\x02 \x01(\v2\x10.bastion.v1.OpenR\x04open\x12$\n" +
@@ -3822,7 +3831,8 @@ const file_request_proto_rawDesc = "" +
 	"\bchecksum\x18\x0e \x01(\aR\bchecksum\x12$\n" +
 	"\x04feed\x18\x0f \x01(\v2\x10.bastion.v1.FeedR\x04feed\x122\n" +
 	"\ahistory\x18C \x01(\v2\x18.bastion.v1.HistoryQueryR\ahistory\x12+\n" +
-	"\azk_read\x180 \x01(\v2\x12.bastion.v1.ZKCallR\x06zkRead\"\xca\x06\n" +
+	"\azk_read\x180 \x01(\v2\x12.bastion.v1.ZKCallR\x06zkRead\x12#\n" +
+	"\rwaited_millis\x18D \x01(\rR\fwaitedMillis\"\xca\x06\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.bastion.v1.ErrorR\x05error\x12*\n" +

@@ -587,6 +587,17 @@ class Changes(SessionTest):
         self.assertEqual(self.sent(), sent[0])
         self.assertResults()
 
+    def test_a_change_says_on_a_new_connection_how_long_it_has_waited(self):
+        self.commit()
+        first = self.sent()
+        self.wait(0.25)
+        self.step(self.session.connected)
+        moved = self.sent()
+        self.reply(moved, error=m.Error(Code.OVERLOADED))
+        self.wait(1)
+        self.step(self.session.tick)
+        self.assertEqual([first.waited_millis, moved.waited_millis, self.sent().waited_millis], [0, 250, 0])
+
     def test_refused_changes_follow_one_another_without_a_backoff(self):
         for _ in range(5):
             self.commit()

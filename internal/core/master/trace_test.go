@@ -130,6 +130,17 @@ func TestSlowChangeCountsItsTimeAtTheProxy(t *testing.T) {
 	}
 }
 
+func TestSlowChangeCountsItsTimeOnEarlierConnections(t *testing.T) {
+	for stated, want := range map[uint32]float64{700: 0.7, math.MaxUint32: 60} {
+		r := newTracedRig(t)
+		r.write(r.sessions("alice", 1)[0], "/f").Request.WaitedMillis = stated
+		r.run(tick)
+		if c := r.slowest("failover"); c.WaitedSeconds != want {
+			t.Errorf("the record is %v", c)
+		}
+	}
+}
+
 func TestSlowChangeThatTheLastMasterCommittedIsRecorded(t *testing.T) {
 	r := newTracedRig(t)
 	call := r.write(r.sessions("alice", 1)[0], "/f")

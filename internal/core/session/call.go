@@ -53,6 +53,9 @@ type Call struct {
 	moves      int  // how many connections have ended with it in flight
 	unanswered bool // it was sent on this connection, and that has not been answered
 	backoff    time.Duration
+
+	dispatchedAt clock.Instant
+	hasMoved     bool // since it was last sent
 }
 
 // mayHaveArrived reports whether any sending of the call may have reached a master, and so may yet take effect (P8).
@@ -155,6 +158,7 @@ func (t *callTable) fill(w *window) {
 // dispatch puts a call in flight. It is numbered only now, so that the numbers in each lane rise.
 func (t *callTable) dispatch(c *Call) {
 	c.request.Id, c.phase = t.nextID(), inFlight
+	c.dispatchedAt = t.lease.now
 	if c.deadline != 0 {
 		c.timeout = max(c.deadline.Sub(t.lease.now), 1)
 		c.request.Timeout = int64(c.timeout)
@@ -191,8 +195,8 @@ func (t *callTable) flush(f *pb.ClientFrame, send func(f *pb.ClientFrame, urgent
 		if f == nil {
 			f = newFrame()
 		}
-		if c.deadline != 0 && c.sends > 0 && !c.mayHaveArrived() { // the proxy sheds it by the time that is left now
-			c.request = &pb.Request{Id: c.request.Id, Change: c.request.Change, Checksum: c.request.Checksum, Timeout: max(int64(c.deadline.Sub(t.lease.now)), 1)}
+		if c.request.Change != nil {
+			c.updateTimes(t.lease.now)
 		}
 		f.Requests = append(f.Requests, c.request)
 		size += c.size
@@ -205,6 +209,22 @@ func (t *callTable) flush(f *pb.ClientFrame, send func(f *pb.ClientFrame, urgent
 	}
 	t.dropUnsent()
 	return replyDue
+}
+
+// updateTimes takes a change that is about to be sent. Its earlier request may still be in a frame, so that is left as it is.
+func (c *Call) updateTimes(now clock.Instant) {
+	r := c.request
+	timeout, waited := r.Timeout, uint32(0)
+	if c.deadline != 0 && c.sends > 0 && !c.mayHaveArrived() { // the proxy sheds it by the time that is left now
+		timeout = max(int64(c.deadline.Sub(now)), 1)
+	}
+	if c.hasMoved {
+		waited = uint32(min(now.Sub(c.dispatchedAt), time.Hour).Milliseconds())
+	}
+	c.hasMoved = false
+	if timeout != r.Timeout || waited != r.WaitedMillis {
+		c.request = &pb.Request{Id: r.Id, Change: r.Change, Checksum: r.Checksum, Timeout: timeout, WaitedMillis: waited}
+	}
 }
 
 // dropUnsent is flush while there is no connection. The calls stay in flight, for resend.
@@ -366,6 +386,7 @@ func (t *callTable) resend() {
 	for _, c := range t.unsent {
 		c.unanswered = false
 		c.moves++
+		c.hasMoved = true
 	}
 	t.refused, t.retryAt = nil, clock.Never
 }

@@ -81,3 +81,19 @@ func TestRefusedChangesFollowOneAnotherWithoutABackoff(t *testing.T) {
 		}
 	}
 }
+
+func TestAChangeSaysOnANewConnectionHowLongItHasWaited(t *testing.T) {
+	c := open(1 << 20)
+	c.Change(c.now, &pb.Txn{Ops: []*pb.Op{{Kind: pb.Op_WRITE, Path: "/f"}}}, func(*pb.Reply, error) {})
+	first, _ := c.sent()
+	c.now = c.now.Add(300 * time.Millisecond)
+	c.Connected(c.now)
+	moved, _ := c.sent()
+	c.Receive(c.now, &pb.ServerFrame{Replies: []*pb.Reply{{Id: moved[0].Id, Error: pb.Errorf(pb.Code_OVERLOADED, "later")}}})
+	c.now = c.now.Add(100 * time.Millisecond)
+	c.Tick(c.now)
+	refused, _ := c.sent() // the master counts that time itself
+	if first[0].WaitedMillis != 0 || moved[0].WaitedMillis != 300 || moved[0].IsAltered() || refused[0].WaitedMillis != 0 {
+		t.Errorf("it sent %v, %v and %v", first, moved, refused)
+	}
+}

@@ -56,6 +56,8 @@ class Call:
     unanswered: bool = False  # it was sent on this connection, and that has not been answered
     backoff: int = 0
     timeout: int = 0  # what was left until its deadline when it was dispatched
+    dispatched_at: int = 0
+    has_moved: bool = False  # since it was last sent
 
     @property
     def may_have_arrived(self) -> bool:
@@ -168,6 +170,7 @@ class CallTable:
         """Put a call in flight. It is numbered only now, so that the numbers in each lane rise."""
         request = call.request
         request.id, call.phase = self.next_id(), Phase.IN_FLIGHT
+        call.dispatched_at = self._leases.now
         if call.deadline != NEVER:
             request.timeout = call.timeout = self._time_left(call)
         if request.change:
@@ -204,6 +207,8 @@ class CallTable:
                 size = 0
             if call.timeout and call.sends and not call.may_have_arrived:  # the proxy sheds it by the time that is left now
                 call.request = replace(call.request, timeout=self._time_left(call))
+            if call.request.change:
+                self._state_wait(call)
             frames[-1].requests.append(call.request)
             size += call.size
             call.sends += 1
@@ -211,17 +216,25 @@ class CallTable:
             reply_due = reply_due or not call.may_block
         return frames, reply_due
 
+    def _state_wait(self, call: Call) -> None:
+        """Have a change's first sending on a later connection say how long it has waited."""
+        waited = min(self._leases.now - call.dispatched_at, 3600 * SECOND) * 1000 // SECOND if call.has_moved else 0
+        call.has_moved = False
+        if waited != call.request.waited_millis:
+            call.request = replace(call.request, waited_millis=waited)
+
     def drop_unsent(self) -> None:
         """Stand in for take_frames while there is no connection. The calls stay in flight, for resend."""
         self._unsent = []
 
     def resend(self) -> None:
-        """Have all that is in flight sent again, exactly as it was, on a new connection (P8)."""
+        """Have all that is in flight sent again on a new connection (P8)."""
         for call in list(self._abandoned.values()):
             self._free_lane(call)  # its answer went with the old connection
         self._unsent = list(self._in_flight.values())
         for call in self._unsent:
             call.moves += 1
+            call.has_moved = True
             call.unanswered = False
         self._refused, self.retry_at = [], NEVER
 

@@ -277,6 +277,7 @@ class Request:
     forgets: list[Forget] = repeated(13, Forget)
     checksum: int = scalar(14, "fixed32")
     feed: Feed | None = optional(15, Feed)
+    waited_millis: int = scalar(68, "uint")
 
 
 @dataclass(slots=True)

@@ -19,12 +19,15 @@ import (
 // Threshold is from how long a change or an invalidation is remembered. Either is over sooner than anybody can ask about it.
 const Threshold = 100 * time.Millisecond
 
+// maxStated is the most that a client is believed to have waited on earlier connections.
+const maxStated = time.Minute
+
 // A Cause is something that a change waits for.
 type Cause int
 
 // The causes, in the order in which a change meets them.
 const (
-	Failover Cause = iota // at its proxy, for a master that was lost or for a new one
+	Failover Cause = iota // for a master or a connection that was lost, or for a new one
 	Refused               // to be sent again, since the master had no room for it
 	Queue                 // for the master to take it
 	Behind                // for another change of the same name
@@ -56,6 +59,7 @@ type Trace struct {
 
 // Start takes the call that brought the change.
 func (t *Trace) Start(call *pb.Call) {
+	t.add(Failover, min(time.Duration(call.Request.GetWaitedMillis())*time.Millisecond, maxStated))
 	t.add(Failover, time.Duration(call.EarlierMillis)*time.Millisecond)
 	t.add(Queue, time.Duration(call.QueuedMillis)*time.Millisecond)
 }
