@@ -92,7 +92,7 @@ func (p *past) catchUp(ctx context.Context, c *Client, progress func(nodes int))
 		}
 		q := p.query
 		p.query = &pb.HistoryQuery{Path: q.Path, Recursive: q.Recursive, AsOf: q.AsOf, After: page.Through}
-		if !page.More {
+		if n := p.nodes[q.Path]; !page.More || !q.Recursive && n != nil && n.hasContents {
 			return nil
 		}
 		if progress != nil {

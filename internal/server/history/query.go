@@ -254,5 +254,9 @@ func (p *pager) addRecord(r *record, loadContents func() ([]byte, error)) error 
 	}
 	p.bytes += size
 	p.events = append(p.events, e)
+	if err == nil && isUndone && e.Old.HasContents && !q.Recursive { // one file's later events, which may be millions, say no more
+		p.reached = r.at
+		return errPageIsFull
+	}
 	return err
 }
