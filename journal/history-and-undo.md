@@ -52,6 +52,8 @@ The median did little, since under a Zipf law it is a hot directory.
 | worst second, ms | 241, 749, 215 | 106, 1,131, 382 |
 
 By the profile, the main job would pay 18 µs for each of 5,000 writes at five replicas: 34 s in a run of 75, or 6% of 550 s, if its machine were as slow as this one.
+So the 5% has not been shown to hold. On 32 cores, `region` at 0.25 took 18% more of the replicas' CPU with the history and other changes together, and those runs do not say which was the cause.
+The reads of the store are the place to look: each decodes two blocks of 16 KiB for one value.
 
 Through a proxy, with three replicas on those cores, one run each. The times include the command's start and its session.
 
@@ -59,7 +61,7 @@ Through a proxy, with three replicas on those cores, one run each. The times inc
 |---|---|---|
 | `history` of one file | 43 ms | 38 to 47 ms, among 830,000 events |
 | `history -R --json` | | 625,000 lines in 5.3 s |
-| `get --at` | 48 ms | 50 ms; 440 ms for the hottest file |
+| `get --at` | 48 ms | 50 ms; 440 ms for the hottest file, before it stopped at the first event |
 | `revert` | 58 ms | 100,000 deleted files: 2.3 s to preview, 7.5 s in all |
 | `history purge` | 49 ms | 2.8 s, for the hottest directory |
 
