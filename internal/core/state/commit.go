@@ -29,9 +29,10 @@ type planner struct {
 
 // A commit is what a draft leaves to be stored. Its edits and records are in the planner, after the last one's.
 type commit struct {
-	feedStart int
-	ends      commitEnds
-	published []string
+	feedStart    int
+	ends         commitEnds
+	published    []string
+	zkEventsHash uint64
 
 	changesZK, setsReaders, setsZKReaders bool
 }
@@ -148,7 +149,7 @@ func (s *State) commit(d *draft) {
 		o.zkRevision = d.revision
 	}
 	c.setsReaders = p.recordForFeeds(d)
-	c.setsZKReaders = p.recordZK(d)
+	p.recordZK(d, &c)
 	c.ends = commitEnds{len(o.edits), len(p.zkEvents), len(p.recent), len(p.history.List)}
 	p.commits = append(p.commits, c)
 	if !p.isAhead {
@@ -183,7 +184,7 @@ func (s *State) storeCommits(through int) {
 		s.events.adopt(p.history.List[from.history:c.ends.history])
 		s.recent.leave(p.recent[from.recent:c.ends.recent])
 		if c.ends.zkEvents > from.zkEvents {
-			s.zkEvents.add(revision, p.zkEvents[from.zkEvents:c.ends.zkEvents])
+			s.zkEvents.add(revision, p.zkEvents[from.zkEvents:c.ends.zkEvents], c.zkEventsHash)
 		}
 		s.noteCommit(c, revision)
 	}

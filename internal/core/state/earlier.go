@@ -247,7 +247,7 @@ func (q *feedRecord) prepend(earlier *feedRecord, found *corruption) {
 		q.latest = earlier.latest
 	} else if first := q.blocks[0].at(0); first.isSound() {
 		binary.LittleEndian.PutUint64(first[16:], earlier.latest)
-		binary.LittleEndian.PutUint64(first, revisionSeal(first.number(), earlier.latest, first[revisionHeader:]))
+		binary.LittleEndian.PutUint64(first, revisionSeal(first.number(), earlier.latest, xxhash.Sum64(first[revisionHeader:])))
 	} else {
 		found.report("the change after revision %d is altered", q.floor)
 	}

@@ -11,6 +11,8 @@ import (
 	"iter"
 	"sort"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/prefetch"
 )
@@ -32,7 +34,7 @@ type feedRecord struct {
 	published    publicationHistory
 
 	trail   trail
-	unadded []byte // for each revision its number, and a field with its entries and links
+	unadded []byte // for each revision its number, a field with its entries and links, and the hash of those
 }
 
 // A feedBlock is whole revisions, end to end.
@@ -53,11 +55,11 @@ func (r sealedRevision) number() uint64   { return binary.LittleEndian.Uint64(r[
 func (r sealedRevision) previous() uint64 { return binary.LittleEndian.Uint64(r[16:]) }
 
 func (r sealedRevision) isSound() bool {
-	return binary.LittleEndian.Uint64(r) == revisionSeal(r.number(), r.previous(), r[revisionHeader:])
+	return binary.LittleEndian.Uint64(r) == revisionSeal(r.number(), r.previous(), xxhash.Sum64(r[revisionHeader:]))
 }
 
-func revisionSeal(number, previous uint64, entries []byte) uint64 {
-	return derivedChecksum.number(number).number(previous).text(asString(entries)).end()
+func revisionSeal(number, previous, entriesHash uint64) uint64 {
+	return derivedChecksum.number(number).number(previous).number(entriesHash).end()
 }
 
 func (b *feedBlock) at(i int) sealedRevision {
@@ -75,9 +77,10 @@ func (q *feedRecord) beginAt(revision uint64) {
 	q.latest = revision
 }
 
-func (q *feedRecord) add(revision uint64, entries []byte) {
+// add takes the hash that the entries had when they were made, so that the seal covers their wait too (S5).
+func (q *feedRecord) add(revision uint64, entries []byte, hash uint64) {
 	b := q.blockFor(revisionHeader + len(entries))
-	b.data = append(appendNumbers(b.data, revisionSeal(revision, q.latest, entries), revision, q.latest), entries...)
+	b.data = append(appendNumbers(b.data, revisionSeal(revision, q.latest, hash), revision, q.latest), entries...)
 	b.ends = append(b.ends, uint32(len(b.data)))
 	q.latest = revision
 	room := b.data[len(b.data):cap(b.data)]
@@ -194,7 +197,8 @@ func (q *feedRecord) settle(t *tree) {
 	q.trail.catchUp(func() {
 		for rest := fields(q.unadded); len(rest) > 0; {
 			revision := rest.number()
-			q.add(revision, rest.bytes())
+			entries := rest.bytes()
+			q.add(revision, entries, rest.number())
 			q.indexLatest(t)
 		}
 	})
@@ -232,7 +236,8 @@ func (p *planner) recordForFeeds(d *draft) (setsReaders bool) {
 		b = endField(appendNode(beginField(b), e.next, kind), len(b))
 	}
 	if len(b) > emptyLen {
-		p.feed = endField(append(endField(b, start+lengthBytes), w.links...), start)
+		b = endField(append(endField(b, start+lengthBytes), w.links...), start)
+		p.feed = appendNumbers(b, xxhash.Sum64(b[start+lengthBytes:]))
 	}
 	p.links = w.links
 	return setsReaders

@@ -209,3 +209,15 @@ func TestContentsMayLeaveMemoryWhileAPlanWaits(t *testing.T) {
 		t.Errorf("the file is %v, and spilled is %t", a.Stat, s.Contents.IsSpilled("/a"))
 	}
 }
+
+func TestAChangeThatIsAlteredInItsPlanReachesNoFeed(t *testing.T) {
+	s := New()
+	sess, _ := do(s, principals[0], writeOf("/a", 1))
+	since, c := s.Revision(), &pb.Command{Session: sess.Token, Request: 2, Change: changeOf(writeOf("/a", 500)), Invalidated: []string{"/a"}}
+	plan := s.Plan(0, &pb.Batch{Commands: []*pb.Command{c}})
+	s.planner.feed[len(s.planner.feed)/2] ^= 1
+	s.Install(plan)
+	if page, _, _ := s.Feed(sess, &pb.Feed{Path: name.Root, Since: since}, 0); page != nil || s.Damage() == nil {
+		t.Errorf("the feed gets %d bytes, and the damage is %v", len(page.GetChanges()), s.Damage())
+	}
+}

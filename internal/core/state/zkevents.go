@@ -7,6 +7,8 @@ import (
 	"bytes"
 	"iter"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -110,14 +112,15 @@ func (d *draft) noteZKACL(path string, old, n *node) {
 	}
 }
 
-// recordZK takes a draft that is being committed. It reports whether that sets the readers of a ZooKeeper node.
-func (p *planner) recordZK(d *draft) (setsReaders bool) {
+// recordZK takes a draft that is being committed.
+func (p *planner) recordZK(d *draft, c *commit) {
 	if !d.hasZKEvents {
-		return false
+		return
 	}
-	e := &p.events
+	e, start := &p.events, len(p.zkEvents)
 	p.zkEvents = appendNumbers(append(append(p.zkEvents, e.entries...), e.guards.links...), uint64(len(e.entries)))
-	return e.setsReaders
+	c.zkEventsHash = xxhash.Sum64(p.zkEvents[start:])
+	c.setsZKReaders = e.setsReaders
 }
 
 // A zkEvent is one as the record has it. It is good only until the next Apply.
