@@ -411,7 +411,7 @@ var table = []mutant{
 	{"F3", "a different change of the same number gets the remembered result", catcher{"state", "TestFingerprintsAndCancellationsOutliveARestart"},
 		edit("F3-replyInLane-3", "c.Change.Fingerprint != last.Fingerprint:", "false:")},
 	{"F3", "a different change of the same number gets the result of one on its way", catcher{"gateway", "TestConcurrentChangesOfOneNumberGetTheirOwnResults"},
-		edit("F3-takeDuplicate", "c.Lane != first.GetLane() || c.Fingerprint != first.GetFingerprint() {", "first == nil {")},
+		edit("F3-takeDuplicate", "c.Lane != first.GetLane() || c.Fingerprint != first.GetFingerprint() {", "first == nil || c == nil {")},
 	{"F3", "a refusal over the rate loses its fingerprint", catcher{"master", "TestRefusalOverTheRateKeepsItsFingerprint"},
 		edit("F3-replaceWithRefusal", ", Fingerprint: c.Change.Fingerprint}", "}")},
 	{"F3", "an Acquire takes the lock after its Release", catcher{"state", "TestFingerprintsAndCancellationsOutliveARestart"},
