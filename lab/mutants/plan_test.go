@@ -29,6 +29,8 @@ var planMutants = []mutant{
 	{"S1", "a plan brings back contents that have been spilled", catcher{"state", "TestContentsMayLeaveMemoryWhileAPlanWaits"}, edit("S1-refresh", "e.next.contents =", "_ =")},
 
 	{"S5", "a run of children is listed unchecked", catcher{"state", "TestEveryPageOfAListingShowsAMissingEntry"}, never("S5-leaf")},
+	{"S5", "a child is altered before the index has it", catcher{"state", "TestWhatIsAlteredWhileItTrailsIsDamage"}, never("S5-unmade")},
+	{"S5", "a listing's change is altered before it is sealed", catcher{"state", "TestWhatIsAlteredWhileItTrailsIsDamage"}, never("S5-unadded")},
 	{"S5", "a listing runs ahead of the index", trails, skip("S5-settle")},
 	{"changes", "a listing runs ahead of its changes", trails, skip("changes-settle")},
 	{"P14", "a feed runs ahead of its record", trails, skip("P14-settle")},

@@ -61,6 +61,11 @@ type childEdit struct {
 	path   string
 	kind   childKind
 	isGone bool
+	seal   seal
+}
+
+func (e *childEdit) computeSeal() seal {
+	return sealOf(derivedChecksum.text(e.path).number(uint64(e.kind)).flags(e.isGone).end())
 }
 
 func newChildIndex(found *corruption) *childIndex {
@@ -140,14 +145,18 @@ func (x *childIndex) verify(l *leaf) (isSound bool) {
 // insert takes a path that is absent.
 func (x *childIndex) insert(path string, kind childKind) {
 	x.len++
-	x.unmade = append(x.unmade, childEdit{path: path, kind: kind})
-	x.trail.fallBehind()
+	x.leave(childEdit{path: path, kind: kind})
 }
 
 // remove takes a path that is present.
 func (x *childIndex) remove(path string) {
 	x.len--
-	x.unmade = append(x.unmade, childEdit{path: path, isGone: true})
+	x.leave(childEdit{path: path, isGone: true})
+}
+
+func (x *childIndex) leave(e childEdit) {
+	e.seal = e.computeSeal()
+	x.unmade = append(x.unmade, e)
 	x.trail.fallBehind()
 }
 
@@ -155,6 +164,8 @@ func (x *childIndex) settle() {
 	x.trail.catchUp(func() {
 		for _, e := range x.unmade {
 			switch had := x.change(e); {
+			case e.seal != e.computeSeal(): // mutant:S5-unmade
+				x.corruption.report("a change to the listing is altered at %q", e.path)
 			case had && !e.isGone:
 				x.corruption.report("%q is missing, but is still listed", e.path)
 			case !had && e.isGone:

@@ -210,14 +210,21 @@ func TestContentsMayLeaveMemoryWhileAPlanWaits(t *testing.T) {
 	}
 }
 
-func TestAChangeThatIsAlteredInItsPlanReachesNoFeed(t *testing.T) {
-	s := New()
-	sess, _ := do(s, principals[0], writeOf("/a", 1))
-	since, c := s.Revision(), &pb.Command{Session: sess.Token, Request: 2, Change: changeOf(writeOf("/a", 500)), Invalidated: []string{"/a"}}
-	plan := s.Plan(0, &pb.Batch{Commands: []*pb.Command{c}})
-	s.planner.feed[len(s.planner.feed)/2] ^= 1
-	s.Install(plan)
-	if page, _, _ := s.Feed(sess, &pb.Feed{Path: name.Root, Since: since}, 0); page != nil || s.Damage() == nil {
-		t.Errorf("the feed gets %d bytes, and the damage is %v", len(page.GetChanges()), s.Damage())
+func TestWhatIsAlteredWhileItTrailsIsDamage(t *testing.T) {
+	for what, alter := range map[string]func(s *State){
+		"a feed's change":    func(s *State) { s.feed.unadded[len(s.feed.unadded)/2] ^= 1 },
+		"a child":            func(s *State) { s.tree.index.unmade[0].path = "/c" },
+		"a listing's change": func(s *State) { s.recent.unadded[0].after ^= 1 },
+	} {
+		s := New()
+		sess, _ := do(s, principals[0], writeOf("/a", 1))
+		since, c := s.Revision(), &pb.Command{Session: sess.Token, Request: 2, Change: changeOf(writeOf("/b", 500))}
+		c.Invalidated = s.Touches(c)
+		s.Install(s.Plan(0, &pb.Batch{Commands: []*pb.Command{c}}))
+		alter(s)
+		s.Settle()
+		if page, _, _ := s.Feed(sess, &pb.Feed{Path: name.Root, Since: since}, 0); page != nil || s.Damage() == nil {
+			t.Errorf("%s is altered, and the damage is %v", what, s.Damage())
+		}
 	}
 }

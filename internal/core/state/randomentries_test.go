@@ -225,7 +225,7 @@ func describeEntry(s *State, since uint64, outcomes []Outcome) string {
 		}
 	}
 	for number := s.recent.added; number > s.recent.dropped && s.recent.at(number).revision > since; number-- {
-		fmt.Fprintln(&text, *s.recent.at(number))
+		fmt.Fprintln(&text, s.recent.at(number).computeSeal(number))
 	}
 	changes := s.TakeChanges()
 	for r := range changes.Records() {

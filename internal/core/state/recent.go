@@ -33,6 +33,7 @@ type recentChange struct {
 	since, revision uint64
 	previous        changeRef // in the same directory
 	before, after   byte      // the flags of its listing.Entry
+	firstSeal       seal      // from when it is planned until it is added
 }
 
 // A changeRef names a change by its number, and has its seal. The zero changeRef names none.
@@ -84,6 +85,9 @@ func appendRecent(changes []recentChange, d *draft) []recentChange {
 			changes = append(changes, recentChange{path: strings.TrimSuffix(e.path, "/") + "/", since: e.old.listing, revision: d.revision})
 		}
 	}
+	for i := first; i < len(changes); i++ {
+		changes[i].firstSeal = changes[i].computeSeal(0)
+	}
 	return changes
 }
 
@@ -104,9 +108,13 @@ func (q *recentChanges) leave(changes []recentChange) {
 	}
 }
 
-func (q *recentChanges) settle() {
+func (q *recentChanges) settle(found *corruption) {
 	q.trail.catchUp(func() {
 		for _, c := range q.unadded {
+			if c.firstSeal != c.computeSeal(0) { // mutant:S5-unadded
+				found.report("a recent change to %q is altered", c.path)
+				continue
+			}
 			if dir, base := c.split(); base != "" || !q.reaches(dir, c.revision) {
 				q.add(c)
 			}
@@ -174,7 +182,7 @@ type childChange struct {
 // between returns, in order of name, the children that differ between an earlier version of a listing and the
 // present one. It reports how many changes it looked at, and whether the record has them all and all came after a revision.
 func (q *recentChanges) between(dir string, from, present, after uint64, found *corruption) (changes []childChange, walked int, ok bool) {
-	q.settle() // mutant:changes-settle
+	q.settle(found) // mutant:changes-settle
 	ref, version := q.latest[dir], present
 	for ; version > from; walked++ {
 		if ref.number <= q.dropped || ref.number > q.added || walked == maxWalkedChanges {

@@ -37,7 +37,7 @@ func (t *trail) catchUp(work func()) {
 // Settle does what the last Install has left. It counts as a query, and nothing depends on it but speed.
 func (s *View) Settle() {
 	s.feed.settle(&s.tree)
-	s.recent.settle()
+	s.recent.settle(&s.corruption)
 	s.tree.index.settle()
 	s.Interests.settle()
 }
