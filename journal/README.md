@@ -69,6 +69,9 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [inventory](inventory.md) | the cell stores its members' zones and its proxies, so that `status` and `roll` forget neither |
 | [replace-or-copy](replace-or-copy.md) | a restore is told which it is, and a caller that meets both cells never picks by chance |
 | [stages](stages.md) | the design of a master on many cores: its stages, their interfaces, and the model of their races |
+| [plan-and-install](plan-and-install.md) | an entry is decided beside the readers, against an overlay and checked guesses; what each kind of change costs |
+| [trailing](trailing.md) | the index of children and the feeds' record are brought up to date by whoever needs them first |
+| [uncached-names](uncached-names.md) | a write to a name that nobody caches invalidates nothing, and which commands still must |
 | [wide-ranges](wide-ranges.md) | a million revisions a second, without making a restore rest on a clock |
 | [numbers](numbers.md) | revisions from the time of day, a cell that goes back in time, and a restore beside a living cell |
 | [questions](questions.md) | metrics, addresses and eviction that the master can afford |

@@ -24,7 +24,7 @@ The pages were first a repeated field of `Reply`. That made every reply 32 bytes
 
 ## What it costs a cell with no subscriber
 
-`BenchmarkRecordForFeeds`, for each change at each replica, with no allocation once the record is full:
+`BenchmarkRecordForFeeds`, which `BenchmarkKinds` has since replaced, for each change at each replica, with no allocation once the record is full:
 
 | the file is readable by | 100 bytes | 1,000 bytes |
 |---|---|---|

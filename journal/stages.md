@@ -107,13 +107,13 @@ To make and encode answers is about 5% of the master's CPU, and none of it is th
 | step | built |
 |---|---|
 | a million revisions a second | [yes](wide-ranges.md) |
-| no invalidation of names that nobody caches | yes |
+| no invalidation of names that nobody caches | [yes](uncached-names.md) |
 | no interest for a name that is read once | [yes](first-reads.md), in the clients |
-| plan, then install | yes |
+| plan, then install | [yes](plan-and-install.md) |
 | consensus's goroutine | yes |
 | the applier's goroutine | for planning only |
 | shards admit. Meetings, turns and gathering go. | yes |
 | shards invalidate | no |
 | runs, and replies by shards | no |
-| the index of children and the feeds' record trail the state | yes |
+| the index of children and the feeds' record trail the state | [yes](trailing.md) |
 | answers encoded straight into the link's buffer | no |
