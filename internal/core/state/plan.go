@@ -64,9 +64,18 @@ func (s *State) planCommands(p *Plan) {
 	o.mayLoseInterests = len(b.RemovedInterests) > 0                     // mutant:V4-plan-losses
 	o.mayGainInterests = len(b.AddedInterests) > 0 && !s.gainsComeLast() // mutant:V4-plan-gains
 	prefetched := 0
-	for i := range b.Commands {
+	for i, c := range b.Commands {
 		if i == prefetched {
 			prefetched += s.writePrefetcher.forFirstCommands(&s.View, b.Commands[i:])
+		}
+		d := s.decide(c, &p.outcomes[i])
+		if o.isUnsure {
+			return
+		}
+		isLast := !s.guessAfter(c, &d, &p.outcomes[i])
+		p.decisions = append(p.decisions, d)
+		if isLast {
+			return
 		}
 	}
 }
@@ -110,7 +119,7 @@ func (s *State) installCommands(p *Plan) {
 	s.unplanned += uint64(len(commands) - held)
 
 	s.planner.dropUnstored()
-	prefetched := len(commands)
+	prefetched := held + min(len(decisions)-held, PrefetchChanges)
 	for i := held; i < len(commands); i++ {
 		if i == prefetched {
 			prefetched += s.writePrefetcher.forFirstCommands(&s.View, commands[i:])
