@@ -63,6 +63,7 @@ Both builds note events for the history. The total has planning, installing, set
 
 **Readers stop for a fifth of the time or less, but for locks, interests and sessions. The total has hardly moved.** The mix's 5.0 is below its own parts, so it had a quiet moment:
 take 6 to 7, or about 150,000 changes a second. A real replica under `BenchmarkBurst`, on four shared cores, spent about 3.8 µs a change in Plan, 1.1 in Install and 0.4 in Settle. That was 8% of its processor time.
+In a packed `region` at scale 0.01 and eight times the rate, all but one of 88,000 commands went as planned. Its entries were small, and larger ones have more to guess: watch `bastion_replica_commands_applied_total`.
 
 ## Each smaller change
 
