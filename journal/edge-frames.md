@@ -2,7 +2,7 @@
 
 For 5,250 changes a second the master read 17,900 batches from proxies. And in [a packed run](packed.md) a call took the session and relay cores some thirty allocations.
 
-**In short.** The cores take a fifth less for a call. **A real proxy's CPU fell by no more than the noise, and it sends as many batches as before.**
+**In short.** The cores take a fifth less for a call. **A real proxy's CPU fell by only 2%, and it sends as many batches as before.**
 
 ## Kept: half the allocations
 
@@ -22,6 +22,7 @@ An answer is still an allocation of its own. A packed session keeps it, and woul
 ## A proxy's CPU
 
 `tallowmere` at 0.12 for 10 s, on six shared cores. With this and [the changes to fan-out](fanout-window.md), the proxy took 4.8, 4.5 and 4.7 s, against 5.1, 4.7 and 4.6 at `4cb00e58`.
+In `region` at 0.25 on 32 cores the proxies took 577, 576 and 581 s, against 590, 591 and 593.
 
 | part of its profile | |
 |---|---|

@@ -7,8 +7,8 @@ A write to a file with 113,000 watchers made seconds of 261 ms in `region` at sc
 A proxy kept 768 invalidations unacknowledged, and sent watchers' answers as fast as it could write. A window of frames is a queue whose length in time depends on the machine:
 by arithmetic 2 ms with cores to spare, and 30 ms when fifteen proxies share thirteen cores. Every other call waits in that queue, at each hop.
 
-**In short.** On a full machine the publish's second is about a quarter of what it was, and the fan-out takes from as long to a third longer. With cores to spare it is about a fifth quicker.
-**The marks for the last watcher and for reads are missed:** the last watcher comes when etcd's does.
+**In short.** In small runs on full cores the publish's second is about a quarter of what it was, and the fan-out takes from as long to a third longer. With cores to spare it is about a fifth quicker.
+**The marks for the last watcher and for reads are missed:** the last watcher comes when etcd's does. The gain has [yet to be shown](#the-least-rate) in `region` itself.
 
 ## What we built
 
@@ -66,6 +66,19 @@ On an idle machine of 32 cores of the slower kind, before the workers: `fanout` 
 | 16 ms | 135, 132, 112 | 238, 228, 202 | 53, 42, 27 | 26, 26, 20 |
 | etcd | 216, 178, 163 | 324, 231, 227 | 20, 14, 14 | 440, 228, 215 |
 
+### The least rate
+
+Whatever the window, a proxy sends some frames at each tick of 10 ms, lest silent clients stop it. At first that was 128, and all the figures above are with that.
+Then `region` at 0.25 on 32 cores of the slower kind, with that day's other work and a target of 8 ms, was no better than before: worst seconds of 450, 372 and 786 ms against 453, 619 and 476, and a steady p99 of 199, 200 and 334 against 205, 128 and 130.
+The replicas had grown by a core in all, and the machine was full. But by arithmetic fifteen proxies' least rates also came to twice what it had to spare. So we ran the small `region-publish` with five proxies, not two:
+
+| ms | p99 of changes in a publish's second | of reads | last watcher |
+|---|---|---|---|
+| 128 in each tick | 234 to 860; 299 to 690 | 96 to 566; 143 to 281 | 889 to 1,891; 1,031 to 1,494 |
+| **32, which is kept** | 65 to 99; 45 to 70 | 27 to 41; 21 to 35 | 736 to 1,220; 713 to 1,209 |
+
+To send less was also quicker. **`region` has not been run since.**
+
 ## Wrong guesses
 
 - **That a queue of 4 ms would always be the fan-out's own.** This kernel ticks every 4 ms, and left woken threads waiting for 2 to 4 ms beside idle cores. The window took that for its own queue, and stayed at its least: the first two attempts on 3,000 watchers took half as long again as before, or more. We kept 4 ms all the same, since the worst second is what counts, and on an idle machine the target hardly matters.
@@ -93,5 +106,5 @@ Not built, with what arithmetic says of each:
 
 ## What it costs
 
-- If most clients are slow for their own reasons, or are far away behind a relay that hides that from the kernel, the window stays at its least. A proxy then tells 12,800 a second. It used to be sure of 19,000, and answers did not wait at all.
+- If most clients are slow for their own reasons, or are far away behind a relay that hides that from the kernel, the window stays at its least. A proxy is then sure to tell only 3,200 a second, though renewals carry an invalidation to all within 2 s. It used to be sure of 19,000, and answers did not wait at all.
 - Clients of `1c4515cb` give no receipts, so their answers are not paced.

@@ -10,8 +10,8 @@ import "github.com/tallowmere/bastion/internal/clock"
 const (
 	// fanoutPart is how many frames can be written in about half a millisecond.
 	fanoutPart = 32
-	// So many of a fan-out's frames go as it starts, if the window has any room. So many go between two Ticks even if it has none.
-	assuredFrames = 4 * fanoutPart
+	// So many of a fan-out's frames go as it starts, if the window has any room.
+	firstFrames = 4 * fanoutPart
 	// Past maxUnsentFrames a new fan-out is sent at once, which slows the link that brought it.
 	maxUnsentFrames = 1 << 18
 )
@@ -21,8 +21,8 @@ type fanoutQueue struct {
 	calls, news fanoutTurns
 	window      fanoutWindow
 
-	unsent        int // frames, in all of them
-	sentSinceTick int // frames of news
+	unsent      int  // frames, in all of them
+	hasSentNews bool // since the last Tick
 }
 
 type fanoutTurns []fanout
@@ -35,7 +35,7 @@ type fanout struct {
 // start has send called for each number below n, in order, and at once if they are few. The turns are q's calls or its news.
 func (q *fanoutQueue) start(turns *fanoutTurns, n int, send func(i int)) {
 	q.unsent += n
-	most := assuredFrames
+	most := firstFrames
 	switch {
 	case n <= fanoutPart, q.unsent > maxUnsentFrames:
 		most = n
@@ -66,16 +66,17 @@ func (q *fanoutQueue) sendNext(turns *fanoutTurns) int {
 	return q.sendPart(turns, f, fanoutPart)
 }
 
-// tick keeps slow or silent clients from holding up the rest.
+// tick sees that news moves, however slow or silent the clients. It sends only one part, since every proxy's
+// comes on top of the window, and a dozen proxies that sent four would swamp a full machine.
 func (q *fanoutQueue) tick() {
 	q.window.tick(len(q.news) == 0)
-	for sent := 0; sent < assuredFrames && len(q.calls) > 0; {
+	for sent := 0; sent < firstFrames && len(q.calls) > 0; {
 		sent += q.sendNext(&q.calls)
 	}
-	for q.sentSinceTick < assuredFrames && len(q.news) > 0 {
-		q.sentSinceTick += q.sendNext(&q.news)
+	if !q.hasSentNews && len(q.news) > 0 {
+		q.sendNext(&q.news)
 	}
-	q.sentSinceTick = 0
+	q.hasSentNews = false
 }
 
 // FanningOut reports whether FanOut has anything to send now.
@@ -91,6 +92,7 @@ func (r *Relay) FanOut(now clock.Instant) {
 	case len(q.calls) > 0:
 		q.sendNext(&q.calls)
 	case r.FanningOut():
-		q.sentSinceTick += q.sendNext(&q.news)
+		q.sendNext(&q.news)
+		q.hasSentNews = true
 	}
 }

@@ -116,7 +116,7 @@ func TestSilentClientsDoNotHoldUpAFanout(t *testing.T) {
 	all := newBottleneck(t, clients, perFrame, 0)
 	all.isSilent = func(ClientID) bool { return true }
 	all.invalidate(1, "/f")
-	if took := all.run(clients); took > (clients/assuredFrames+2)*10*time.Millisecond {
+	if took := all.run(clients); took > (clients/fanoutPart+2)*10*time.Millisecond {
 		t.Errorf("with all silent it took %v", took)
 	}
 }
@@ -134,7 +134,7 @@ func TestAnswersDoNotWaitForClientsThatGiveNoReceipts(t *testing.T) {
 }
 
 func TestSharedAnswerToCallersPassesAFullWindow(t *testing.T) {
-	const clients, callers = 8 * assuredFrames, 2 * assuredFrames
+	const clients, callers = 8 * firstFrames, 2 * firstFrames
 	f := newFleet(t, clients)
 	f.invalidate(1, "/f")
 	for id := range ClientID(callers) {
@@ -146,8 +146,8 @@ func TestSharedAnswerToCallersPassesAFullWindow(t *testing.T) {
 	for f.FanningOut() {
 		f.FanOut(f.time)
 	}
-	if len(f.heard) != assuredFrames+callers {
-		t.Errorf("%d have heard, want %d of the cachers and all %d callers", len(f.heard), assuredFrames, callers)
+	if len(f.heard) != firstFrames+callers {
+		t.Errorf("%d have heard, want %d of the cachers and all %d callers", len(f.heard), firstFrames, callers)
 	}
 }
 
@@ -178,12 +178,12 @@ func newUnsharedPolls(t *testing.T, clients int) *fleet {
 }
 
 func TestWatchersThatShareNoReadArePacedToo(t *testing.T) {
-	const clients = 4 * assuredFrames
+	const clients = 4 * firstFrames
 	f := newUnsharedPolls(t, clients)
-	if len(f.heard) != assuredFrames || f.FanningOut() {
+	if len(f.heard) != firstFrames || f.FanningOut() {
 		t.Fatalf("%d were answered at once, and FanningOut is %v", len(f.heard), f.FanningOut())
 	}
-	for range clients / assuredFrames {
+	for range clients / fanoutPart {
 		f.wait(10 * time.Millisecond)
 	}
 	for id := range ClientID(clients) {
@@ -192,10 +192,12 @@ func TestWatchersThatShareNoReadArePacedToo(t *testing.T) {
 }
 
 func TestAnswerThatWaitsItsTurnIsDroppedOnceTheNextMasterIsAsked(t *testing.T) {
-	const clients = 2 * assuredFrames
+	const clients = 2 * firstFrames
 	f := newUnsharedPolls(t, clients)
 	f.failover()
-	f.wait(10 * time.Millisecond)
+	for range clients / fanoutPart {
+		f.wait(10 * time.Millisecond)
+	}
 	f.wantHeard(clients, "")
 	for len(f.calls) > 0 {
 		f.reply(fileAt(10, 12))
@@ -204,7 +206,7 @@ func TestAnswerThatWaitsItsTurnIsDroppedOnceTheNextMasterIsAsked(t *testing.T) {
 }
 
 func TestManyFanoutsAtOnceShareOneWindow(t *testing.T) {
-	const fanouts, cachers = 10, assuredFrames
+	const fanouts, cachers = 10, firstFrames
 	f := newFleet(t, fanouts*cachers)
 	for i := range uint64(fanouts) {
 		fanout := &pb.Fanout{Invalidation: &pb.Invalidation{Epoch: f.epoch, Id: i + 1, Name: "/f"}}
@@ -213,7 +215,7 @@ func TestManyFanoutsAtOnceShareOneWindow(t *testing.T) {
 		}
 		f.say(&pb.Downlink{Fanouts: []*pb.Fanout{fanout}})
 	}
-	if len(f.heard) != assuredFrames {
-		t.Errorf("%d were told at once, want %d", len(f.heard), assuredFrames)
+	if len(f.heard) != firstFrames {
+		t.Errorf("%d were told at once, want %d", len(f.heard), firstFrames)
 	}
 }

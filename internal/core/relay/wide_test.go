@@ -236,15 +236,17 @@ func TestDepartedCacherIsWaitedForUnlessItsSessionEnded(t *testing.T) {
 }
 
 func TestLargeFanoutIsPacedButNoRenewalOvertakesIt(t *testing.T) {
-	const last = 2 * assuredFrames
+	const last = 2 * firstFrames
 	f := newFleet(t, last)
 	f.keepAlive(last)
 	f.invalidate(1, "/f")
-	if len(f.heard) != assuredFrames {
+	if len(f.heard) != firstFrames {
 		t.Fatalf("%d were told at once", len(f.heard))
 	}
 	f.renew()
-	f.wait(10 * time.Millisecond)
+	for range last / fanoutPart {
+		f.wait(10 * time.Millisecond)
+	}
 	f.wantHeard(last-1, "drop /f")
 	f.wantHeard(last, "renewal with drop /f")
 }

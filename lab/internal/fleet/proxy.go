@@ -99,6 +99,9 @@ func (s *simulatedProxy) run(ctx context.Context, replicas []*pb.Address) {
 		s.step(func(now clock.Instant) {
 			s.renew(now, min(now.Sub(last), renewEvery))
 			s.relay.Tick(now)
+			for s.relay.FanningOut() {
+				s.relay.FanOut(now)
+			}
 			last = now
 		})
 	}
