@@ -27,7 +27,7 @@ a second snapshot only changes the next call, and what feeds are likeliest to ne
   with a later piece, or will apply it before it can be master.
 - **A peer that is behind** the caller's floor says to ask again. Without that check it would vouch for a range that it has not seen.
 - **A feed that needs what has yet to come** is told `OVERLOADED`, which every client already answers by asking again. [The first design](horizon.md#what-else-a-new-master-must-inherit) held the call,
-  and made such a replica the last choice for a handover. Neither is needed. A peer has 2 s for each answer, and after its first 2 s a master asks no peer again, so the wait ends.
+  and made such a replica the last choice for a handover. Neither is needed. A master gives up after 30 s, so the wait ends.
 - **ZooKeeper's events** come the same way. Their own history of rights knows only the lists of nodes that exist, so a deleted node's events would have been judged by today's lists.
   Events from before the load therefore go by the feeds' history, which has all lists.
 - **Versions.** Nothing is asked below cell version 8, so beside `1c4515cb` all is as before. A call names the format of the record, and `TestRecordsAreOfTheirFormat` fails if that changes unnoticed.
@@ -39,6 +39,10 @@ One test loads two replicas in turn, each taking pieces from the other while tha
 - Loading a list counted all its members as having joined at that revision. No feed could be from before then, so it had never mattered. With the earlier record it gave each of them `MISSED`.
 - A piece first ended at a block's edge. A young record has many small blocks, and each restart would have handed those on and added its own. Pieces now cross blocks.
 
+The test on real replicas failed once in 20 runs, at the lowest priority on a machine with seven times as much work as cores. That run took 67 s, and its feed was told that it was too far behind.
+The run left no trace of why. But a master then gave up on all its peers after 2 s, and a follower on those that seemed silent. Both now go on asking.
+It then passed 11 runs of 11 on a machine that was busier still. Ten more were cut short by their time limit, none of them while it was fetching.
+
 ## Cost
 
 `BenchmarkPieceOfEarlierChanges`, on a machine that others kept busy: a piece of small writes took the giver's loop 0.40 to 0.49 ms, and the taker's 0.55 to 0.58 ms, in three runs. An earlier run, on busier cores, gave 0.87 and 0.72.
@@ -46,4 +50,4 @@ The giver rests 2 ms after each piece, and the master is asked last.
 
 ## Not done
 
-The simulator fetches no pieces, so its loaded states behave as before. A peer that is silent for the first 2 s is not asked when it returns.
+The simulator fetches no pieces, so its loaded states behave as before. A peer that is silent for the first 2 s is not asked when it returns, if another has answered.

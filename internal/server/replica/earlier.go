@@ -14,9 +14,10 @@ import (
 )
 
 const (
-	// A replica has earlierTimeout to answer each call. One that had nothing yet is asked again:
-	// for as long from the start if it is silent or this replica is master, and otherwise until it has.
+	// A replica has earlierTimeout to answer a call, and is then asked again. One that is silent is waited for so long, once another has answered.
 	earlierTimeout = 2 * time.Second
+	// A master gives up after earlierPatience, since feeds may be waiting to be told that they have missed changes.
+	earlierPatience = 30 * time.Second
 	// earlierRest follows each piece, so that this takes little of either loop.
 	earlierRest = 2 * time.Millisecond
 )
@@ -39,29 +40,37 @@ func (r *Replica) fetchEarlier() {
 	if !isWanted {
 		return
 	}
-	isDone := map[string]bool{r.cfg.Name: true}
-	for until := clock.Now().Add(earlierTimeout); ; {
-		peers, silent := r.earlierSources()
-		var isAwaited, isSilent bool // of some peer that is not done
-		for _, peer := range peers {
-			switch {
-			case isDone[peer.Name]:
-			case slices.Contains(silent, peer.Name):
-				isSilent = true
-			case r.fetchEarlierFrom(peer):
-				isDone[peer.Name] = true
-			default:
-				isAwaited = true
-			}
+	isDone := map[string]bool{}
+	began := clock.Now()
+	for followedAt := began; ; {
+		isAwaited, isSilent := r.fetchEarlierFromAll(isDone)
+		now := clock.Now()
+		if r.status.Load().State != "master" {
+			followedAt = now
 		}
-		isLate := clock.Now() >= until
-		feedsWait := r.status.Load().State == "master"
-		mayWait := isAwaited && !feedsWait || (isAwaited || isSilent) && !isLate
-		if !mayWait || !clock.Sleep(r.ctx, pb.Heartbeat) {
+		awaitsSilent := isSilent && (len(isDone) == 0 || now.Sub(began) < earlierTimeout)
+		if !isAwaited && !awaitsSilent || now.Sub(followedAt) >= earlierPatience || !clock.Sleep(r.ctx, pb.Heartbeat) {
 			break
 		}
 	}
 	r.inputs.ask(func(clock.Instant) { r.node.EndEarlier(loadedAt) })
+}
+
+// fetchEarlierFromAll asks each peer that is not done. It reports whether any that is heard is still not, and any that is silent.
+func (r *Replica) fetchEarlierFromAll(isDone map[string]bool) (isAwaited, isSilent bool) {
+	peers, silent := r.earlierSources()
+	for _, peer := range peers {
+		switch {
+		case peer.Name == r.cfg.Name, isDone[peer.Name]:
+		case slices.Contains(silent, peer.Name):
+			isSilent = true
+		case r.fetchEarlierFrom(peer):
+			isDone[peer.Name] = true
+		default:
+			isAwaited = true
+		}
+	}
+	return isAwaited, isSilent
 }
 
 // earlierSources returns the replicas with the master last, and the names of those that are silent.
