@@ -107,4 +107,5 @@ Not built, with what arithmetic says of each:
 ## What it costs
 
 - If most clients are slow for their own reasons, or are far away behind a relay that hides that from the kernel, the window stays at its least. A proxy is then sure to tell only 3,200 a second, though renewals carry an invalidation to all within 2 s. It used to be sure of 19,000, and answers did not wait at all.
+- On cores that others keep busy, a fan-out now gives way to them too. With 3,000 watchers and a load average of 250, the last came after 157 and 135 ms, against 129 and 117 before. In a third pair, which was disturbed, it was 280 against 489.
 - Clients of `1c4515cb` give no receipts, so their answers are not paced.
