@@ -68,7 +68,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [failed-sync](failed-sync.md) | what may be believed after a failed sync; begun segments; a witness that knows its copies |
 | [inventory](inventory.md) | the cell stores its members' zones and its proxies, so that `status` and `roll` forget neither |
 | [replace-or-copy](replace-or-copy.md) | a restore is told which it is, and a caller that meets both cells never picks by chance |
-| [stages](stages.md) | the design of a master on many cores: its stages, their interfaces, and the model of their races |
+| [stages](stages.md) | a master on many cores: its stages, the models of their races, and what each step gained |
 | [plan-and-install](plan-and-install.md) | an entry is decided beside the readers, against an overlay and checked guesses; what each kind of change costs |
 | [trailing](trailing.md) | the index of children and the feeds' record are brought up to date by whoever needs them first |
 | [uncached-names](uncached-names.md) | a write to a name that nobody caches invalidates nothing, and which commands still must |

@@ -5,6 +5,8 @@ One goroutine did all of a master's work, and was 82% busy on `region` at scale 
 **In short.** The shards first ran in phases, which gained little. They now [run beside the coordinator](#shards-that-run-beside-the-coordinator),
 which at scale 0.25 on a machine of its own went from about 90% busy to 52%. What is left is the path of a change. The sections before that one are about the phases.
 
+Their meetings and turns have since gone: see [stages](stages.md).
+
 Unless they say otherwise, the figures are from seven virtual cores of a machine with a load average near 80. Runs of the same code differ by a fifth or more.
 
 ## What was built first

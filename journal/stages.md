@@ -1,6 +1,6 @@
 # A master in stages
 
-**In short.** Consensus, the planning of entries and the work of each request now run beside the coordinator. A change of `region`'s burst costs that goroutine about 10 µs,
+**In short.** Consensus, the planning of entries and the work of each request now run beside the coordinator. A change of `region`'s burst costs that goroutine 7 to 9 µs,
 where it cost 19, against a roofline of 2. A lone caller is no slower. The coordinator still invalidates, orders, installs and replies.
 
 ## The problem
@@ -36,7 +36,7 @@ The simulator draws which stage steps next, and also runs shards on threads. Whi
 
 That had an applier with its own goroutine, a sequencer that read no state, and shards that did all the rest.
 
-- **The coordinator installs.** Nearly all its other work reads the state, so it could not have run beside an install. What can overlap is the plan, which is two thirds of applying, and which need not wait for the commit.
+- **The coordinator installs.** Nearly all its other work reads the state, so it could not have run beside an install. What can overlap is the plan, which is most of applying, and which need not wait for the commit.
 - **A stuck loop still silences its replica.** With heartbeats on their own goroutine, a master that served nothing would have stayed in office for ever. The stage stops once the loop has not passed for an election timeout.
 - **Only the coordinator invalidates,** but beside running shards. That is 0.9 µs of a change, since names that nobody caches have none.
 
@@ -80,8 +80,13 @@ Each figure is one run, on seven cores of a machine with a load average of 50 to
 | "master: shards get batches straight from the links, and admit changes", and no invalidation of uncached names | 44,000 to 51,000 | 13.1 | 0.61 |
 | real plans | 57,000, when the cores ran out | 11.3 | 0.48 |
 | "node: followers plan ahead too", with commands measured by their shards | 60,500, likewise | 9.7 | 0.53 |
+| a plan prefetched before the stop; this row alone with 960,000 sessions and 1.9 million files | 61,500, likewise | 8.9 | 0.43 |
+| "master: prefetch replies and unannounced names as changes are finished" | 73,400, with 5.4 cores | 7.0 | |
 
 The first step gained no throughput, as a sole replica has little consensus to move. It is what keeps a full master from looking sick.
+
+Two wrong guesses. Three tests of the new races passed with their rules broken, because something earlier in each had the same effect: only the mutants showed that.
+And a follower first planned whatever was next in its log, so an entry that crashed it would have done so again at each start, committed or not.
 
 A lone caller, in cells of three of both programs that ran at once and were called in turn, 4,000 times each, twice:
 
@@ -92,16 +97,16 @@ A lone caller, in cells of three of both programs that ran at once and were call
 
 ## What is left
 
-| of the coordinator's 9.7 µs | µs | what would move it |
+| of the coordinator's 8.9 µs, with 960,000 sessions | µs | what would move it |
 |---|---|---|
-| install | 2.6 | It misses the cache on what the planner's core has read. One thread for both would be quicker, once the coordinator has nothing else to do. |
-| finish and flush | 2.3 | replies and release by shards: about 1.1. Their replies would have to keep the poll of their commit. |
-| taking admitted changes, and invalidating | 1.7 | shards that invalidate: about 0.9 |
-| encoding and proposing | 1.0 | runs that shards encode: about 0.5 |
-| waiting for shards to stop | 0.7 | less on idle cores |
-| taking changes for the store | 0.7 | |
+| finish and flush | 2.0 | Prefetching has since taken 0.5. Replies and release by shards would take about 0.7, and would have to keep the poll of their commit. |
+| taking admitted changes, and invalidating | 2.0 | shards that invalidate: about 0.9 |
+| install | 1.2 | |
+| encoding and proposing | 0.9 | runs that shards encode: about 0.4 |
+| taking changes for the store | 0.6 | |
+| waiting for shards to stop | 0.5 | less on idle cores |
 
-A plan takes 5 µs and cannot overlap an install, so all of those together would stop at about 8 µs. Beyond that, entries must be planned in parts, side by side.
+A plan takes about 5 µs and cannot overlap an install, so all of those together would stop at about 7. That is why they are not built. Beyond that, entries must be planned in parts, side by side.
 To make and encode answers is about 5% of the master's CPU, and none of it is the coordinator's. System calls to write them are a fifth.
 
 | step | built |
