@@ -120,7 +120,7 @@ var table = []mutant{
 		skip("L5-sendAnswers")},
 
 	{"C1", "a removal overtakes a read that waits for its shard", catcher{"master", "TestRemovalOvertakesNoGatheredRead"},
-		edit("C1-takeCalls", "len(call.Request.GetForgets()) > 0", "false")},
+		edit("C1-Screen", "len(call.Request.GetForgets()) > 0", "false")},
 	{"C1", "an answer is cacheable before the interest is committed", script("cache_interest"),
 		edit("C1-mayCache", "interest != 0 && f.Found.HasInterest(sess, interest) &&", "interest != 0 &&")},
 	{"C1", "a removal is answered though its interest was added after it", catcher{"master", "TestInterestIsRemovedThoughItWasStillOnItsWay"},

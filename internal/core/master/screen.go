@@ -37,7 +37,7 @@ func Screen(up *pb.Uplink) Screened {
 	}
 	s.others = make([]screenedCall, 0, len(up.Calls))
 	for _, call := range up.Calls {
-		isRemoval := len(call.Request.GetForgets()) > 0 // mutant:C1-takeCalls
+		isRemoval := len(call.Request.GetForgets()) > 0 // mutant:C1-Screen
 		if isRemoval || isQuery(call.Request) {
 			s.queries = append(s.queries, call)
 		} else {
