@@ -1,7 +1,7 @@
 # A master in stages
 
 **In short.** Consensus, the planning of entries and the work of each request now run beside the coordinator. A change of `region`'s burst costs that goroutine 7 to 9 µs,
-where it cost 19, against a roofline of 2. A lone caller is no slower. The coordinator still invalidates, orders, installs and replies.
+where it cost 19, against a roofline of 2. A lone caller is no slower. It has yet to be measured at full size. The coordinator still invalidates, orders, installs and replies.
 
 ## The problem
 
@@ -94,6 +94,21 @@ A lone caller, in cells of three of both programs that ran at once and were call
 |---|---|---|
 | a write | 1.17, 1.08 | 1.17, 1.08 |
 | a check of a sequencer | 0.58, 0.53 | 0.52, 0.49 |
+
+### With real clients
+
+`region --packed --scale 0.05 --replicas 3`, for 12 s with no events, on the same seven cores. The newer program has all that landed meanwhile, the history too. No run had a violation.
+The drivers kept up only in the first row. During one of the others we found that the host was taking three of the seven cores, so they say little.
+
+| rate | `4cb00e58`: steady p99, ms | now | `4cb00e58`: servers' CPU, s | now |
+|---|---|---|---|---|
+| 3 | 41, 44 | 41 | 28.4, 27.1 | 32.6 |
+| 3, with late drivers | 1,217 | 695, 1,949 | 20.0 | 26.1, 24.6 |
+| 8, with late drivers | 1,665, 2,494 | 5,157, 2,845 | 22.5, 24.3 | 25.6, 24.4 |
+
+At rate 8 the coordinator was 0.9 busy, and is now 0.5 to 0.6. But the waits are no shorter, and may be longer where cores are short: a change passes through more threads.
+Against that guess, a build that kept the shards' work on the coordinator gave 3,424 ms, and the commit before shards admitted gave 4,670.
+In both of the newer program's runs at rate 8, some watcher had yet to see a change when the run ended, with its driver 17 to 20 s late. That is not traced.
 
 ## What is left
 
