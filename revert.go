@@ -60,7 +60,7 @@ func (c *Client) PlanRevert(ctx context.Context, path string, to uint64, opts ..
 		return nil, err
 	}
 	if planner.then[path] != nil && planner.now(path) == nil {
-		planner.outerACL = c.aclAbove(ctx, path)
+		planner.outerACL, planner.outerChecks = c.aclAbove(ctx, path)
 	}
 	if err := planner.plan(); err != nil {
 		return nil, err
@@ -76,17 +76,20 @@ func (c *Client) readForRevert(ctx context.Context, path string, opts []TreeOpti
 	return tree, err
 }
 
-// aclAbove returns the ACL that a new node at a path would have, or nil if the caller cannot tell.
-func (c *Client) aclAbove(ctx context.Context, path string) *ACL {
+// aclAbove returns the ACL that a new node at a path would have, or nil if the caller cannot tell. The checks fail once that is no longer so.
+func (c *Client) aclAbove(ctx context.Context, path string) (_ *ACL, checks []Op) {
 	for path != name.Root {
 		path, _ = name.Split(path)
-		if above, err := c.fetchNode(ctx, path); err != nil {
+		above, err := c.fetchNode(ctx, path)
+		if err != nil {
 			break
-		} else if above != nil {
-			return &above.ACL
 		}
+		if above != nil {
+			return &above.ACL, append(checks, OpCheck(path, IfACLGeneration(above.ACLGeneration)))
+		}
+		checks = []Op{OpCheck(path, IfGeneration(0))}
 	}
-	return nil
+	return nil, nil
 }
 
 // Revert carries out a plan as new writes, and returns the last one's revision, or 0 if there was nothing to do. It fails with
@@ -158,9 +161,12 @@ func whyLeftAlone(path string, f *File) string {
 // A revertPlanner makes a Revert.
 type revertPlanner struct {
 	*Revert
-	past     *past
-	tree     Tree
-	outerACL *ACL // as from aclAbove
+	past *past
+	tree Tree
+
+	// These are as from aclAbove.
+	outerACL    *ACL
+	outerChecks []Op
 
 	paths []string         // of then and of now, in order
 	then  map[string]*File // the nodes that are to be there
@@ -275,6 +281,7 @@ func (p *revertPlanner) restore(path string, then *File) {
 			acl = &p.then[dir].ACL
 		} else if path == p.Path {
 			opts = []WriteOption{Parents(), IfGeneration(0)}
+			ops = append(ops, p.outerChecks...) // mutant:H3-inherited
 		}
 		if path == ListDir { // it inherits none
 			acl = &ACL{}

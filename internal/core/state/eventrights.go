@@ -10,10 +10,10 @@ import (
 
 // A Guard is as much of a node as decides who may read it, and whom it lets read others.
 type Guard struct {
-	Exists                    bool
-	Generation, ACLGeneration uint64
-	Readers                   string // for ListOf
-	HasPrincipal              bool   // the node is a list, and admits the principal
+	Exists                              bool
+	Instance, Generation, ACLGeneration uint64
+	Readers                             string // for ListOf
+	HasPrincipal                        bool   // the node is a list, and admits the principal
 }
 
 // GuardOf returns that of a path, for a principal who is no administrator. It is good for ever.
@@ -22,7 +22,7 @@ func (s *View) GuardOf(path, principal string) Guard {
 	if n == nil {
 		return Guard{}
 	}
-	g := Guard{Exists: true, Generation: n.generation, ACLGeneration: n.aclGeneration, Readers: strings.Clone(n.readers())}
+	g := Guard{Exists: true, Instance: n.instance, Generation: n.generation, ACLGeneration: n.aclGeneration, Readers: strings.Clone(n.readers())}
 	if aclName, isList := listName(path); isList {
 		g.HasPrincipal = s.Access.lists[aclName].has(principal)
 	}

@@ -126,6 +126,9 @@ func (l *eventLog) noteDraft(d *draft) {
 			l.noteNewInstance(d, e)
 		case n.generation == d.revision:
 			l.noteChange(pb.HistoryEvent_PUT, d, e.path, old, n)
+			if n.aclGeneration == d.revision { // mutant:H1-acl-beside-write
+				l.noteChange(pb.HistoryEvent_SET_ACL, d, e.path, nil, n)
+			}
 		case n.aclGeneration == d.revision, n.zkACL() != old.zkACL():
 			l.noteChange(pb.HistoryEvent_SET_ACL, d, e.path, old, n)
 		}

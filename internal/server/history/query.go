@@ -120,20 +120,24 @@ func (p *pager) wantsRecord(r *record) bool {
 	return p.after.Before(r.at) && (p.query.Covers(r.path) || r.reachesBelow() && name.IsWithin(p.query.Path, r.path))
 }
 
-// skipToLast counts events back from the end, if the query wants only the last few.
+// skipToLast counts events back from the end, if the query wants only the last few. It counts
+// only those that the viewer sees, and makes do with fewer if the others take too long to pass.
 func (p *pager) skipToLast() error {
-	left := int(p.query.Last)
+	left, giveUpAt := int(p.query.Last), time.Now().Add(beat)
 	for _, s := range slices.Backward(p.files.segments) {
 		for i := len(s.blocks) - 1; i >= 0 && left > 0; i-- {
 			b := &s.blocks[i]
 			if !p.wantsBlock(b) {
 				continue
 			}
-			var records []record
-			if err := p.history.read(s, func(f segmentFile) (err error) { records, err = b.readRecords(f); return err }); err != nil {
+			if p.viewer != nil && time.Now().After(giveUpAt) {
+				p.after = b.Through.Value()
+				return nil
+			}
+			records, err := p.seenRecords(s, b)
+			if err != nil {
 				return err
 			}
-			records = slices.DeleteFunc(records, func(r record) bool { return !p.wantsRecord(&r) })
 			if left <= len(records) {
 				first := records[len(records)-left].at
 				p.after = pb.Position{Revision: first.Revision, Number: first.Number - 1}
@@ -142,6 +146,33 @@ func (p *pager) skipToLast() error {
 		}
 	}
 	return nil
+}
+
+// seenRecords returns those of a block that the query is for, and the viewer may see.
+func (p *pager) seenRecords(s *segment, b *block) (seen []record, err error) {
+	var records []record
+	if err := p.history.read(s, func(f segmentFile) (err error) { records, err = b.readRecords(f); return err }); err != nil {
+		return nil, err
+	}
+	records = slices.DeleteFunc(records, func(r record) bool { return !p.wantsRecord(&r) })
+	if p.viewer == nil { // mutant:H2-last
+		return records, nil
+	}
+	p.viewer.lookAhead(records)
+	for _, r := range records {
+		e, err := r.event()
+		if err != nil {
+			return nil, err
+		}
+		isSeen, err := p.viewer.sees(e)
+		if err != nil {
+			return nil, err
+		}
+		if isSeen {
+			seen = append(seen, r)
+		}
+	}
+	return seen, nil
 }
 
 func (p *pager) addSegments() error {

@@ -2,12 +2,13 @@ package history
 
 // An event is shown to a principal who could read its node when it happened, and can now. As in a feed, that takes
 // the right to each directory from the query's root down, too. A node that has gone is judged by the nearest above it,
-// and by what today's lists make of its old ACL.
+// and by what today's lists make of its old ACL. That holds even if another node has its name now, since anybody may have made that.
 //
 // Past rights come from the history itself: a list's or a directory's old versions are in the events that
 // replaced them. Each says from when it was current, so a gap can hide a right, but can never grant one.
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -44,6 +45,7 @@ type version struct {
 	revisions
 	readers      string
 	hasPrincipal bool
+	deleted      uint64 // the node's instance, if this was its last version
 }
 
 func newViewer(ctx context.Context, h *History, principal string, q *pb.HistoryQuery) *viewer {
@@ -102,17 +104,19 @@ func (v *viewer) sees(e *pb.HistoryEvent) (bool, error) {
 }
 
 func (v *viewer) mayStillRead(e *pb.HistoryEvent) bool {
-	if g := v.guard(e.Path); g.Exists {
+	instance := cmp.Or(e.Old.GetInstance(), e.Revision)
+	if g := v.guard(e.Path); g.Exists && g.Instance <= instance { // mutant:H2-instance
 		return v.isReader(g.Readers)
 	}
 	if !v.isReader(string(e.Readers)) || !v.mayReadNear(e.Path) {
 		return false
 	}
-	if v.query.AsOf == 0 || e.Op == pb.HistoryEvent_DELETE {
+	if v.query.AsOf == 0 || e.Old == nil || e.Op == pb.HistoryEvent_DELETE {
 		return true
 	}
 	past := v.past(pastKey{path: e.Path}) // contents stay closed to one who had been shut out before they were deleted
-	return len(past) > 0 && v.isReader(past[len(past)-1].readers)
+	last := slices.IndexFunc(past, func(one version) bool { return one.deleted == instance })
+	return last >= 0 && v.isReader(past[last].readers)
 }
 
 func (v *viewer) mayReadNear(path string) bool {
@@ -149,6 +153,7 @@ func (v *viewer) readersAt(path string, revision uint64) (readers string, ok boo
 }
 
 // versionAt returns the last that was current during a revision, which may be one that this replaced.
+// But a query for the nodes of a revision is about the moment after it.
 func (v *viewer) versionAt(key pastKey, revision uint64) (version, bool) {
 	past := v.past(key)
 	next, _ := slices.BinarySearchFunc(past, revision, func(one version, revision uint64) int {
@@ -158,6 +163,9 @@ func (v *viewer) versionAt(key pastKey, revision uint64) (version, bool) {
 		return 1
 	})
 	if next == 0 || past[next-1].until < revision {
+		return version{}, false
+	}
+	if revision == v.query.AsOf && past[next-1].until == revision { // mutant:H2-replaced
 		return version{}, false
 	}
 	return past[next-1], true
@@ -201,6 +209,9 @@ func (v *viewer) extend(past []version, key pastKey, r *record) ([]version, erro
 		return past, err
 	}
 	next := version{revisions: revisions{e.Old.AclGeneration, e.Revision}, readers: string(e.Readers)}
+	if e.Op == pb.HistoryEvent_DELETE {
+		next.deleted = e.Old.Instance
+	}
 	if key.isList {
 		next.from = e.Old.Generation
 		next.hasPrincipal = state.ListHas(e.Old.Contents, v.principal)
