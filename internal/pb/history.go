@@ -39,6 +39,9 @@ func EndOfRevision(revision uint64) Position { return Position{revision, ^uint64
 // Index returns that of the position's log entry.
 func (p Position) Index() uint64 { return p.Number >> placeBits }
 
+// WholeIndex returns that of the last log entry which has no event after the position.
+func (p Position) WholeIndex() uint64 { return max((p.Number+1)>>placeBits, 1) - 1 }
+
 // Compare is as cmp.Compare.
 func (p Position) Compare(q Position) int {
 	return cmp.Or(cmp.Compare(p.Revision, q.Revision), cmp.Compare(p.Number, q.Number))

@@ -12,6 +12,10 @@ var (
 
 var undoMutants = []mutant{
 	{"H1", "a replica that is behind answers", catcher{"history", "TestAnAnswerWaitsForWhatTheMasterHasAcknowledged"}, edit("H1-fresh", ">= located.Index", ">= located.Index/2")},
+	{"H1", "a replica answers from the middle of an entry", catcher{"history", "TestAnAnswerWaitsForTheRestOfTheLastEntry"}, edit("H1-fresh", "WholeIndex", "Index")},
+	{"H1", "a sound file is dropped when another has gone", catcher{"history", "TestAFileIsNotDroppedBecauseAnotherHasGone"}, skip("H1-inner-read")},
+	{"H1", "one replica's gap is taken for the cell's", catcher{"history", "TestWhatOneReplicaStillHasIsNoGap"}, always("H1-ask-others")},
+	{"H2", "rights are judged while the log is replayed", catcher{"history", "TestRightsAreNotJudgedByAStateThatIsBehindTheHistory"}, never("H2-replaying")},
 	{"H1", "contents are given across a gap", catcher{"history", "TestWhatNoReplicaHasIsAGapThatNothingIsGivenAcross"}, never("H1-gap")},
 	{"H1", "a file whose events were trimmed is taken to have been absent", undoTrimmed, edit("H1-trimmed", " && !p.isTrimmed", "")},
 	{"H1", "a later version is given in place of one that was trimmed", undoTrimmed, edit("H1-version", ", max(n.Generation, n.ACLGeneration) > revision", "")},

@@ -179,3 +179,57 @@ func TestAnAnswerWaitsForWhatTheMasterHasAcknowledged(t *testing.T) {
 		}
 	})
 }
+
+// A heldStore answers once it is closed.
+type heldStore chan struct{}
+
+func (s heldStore) Get(string) ([]byte, error) { <-s; return nil, nil }
+func (s heldStore) Close() error               { return nil }
+
+func TestAnAnswerWaitsForTheRestOfTheLastEntry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 1, Config{})
+		r.save(put("/f", "v"))
+		m, store := r.members[0], make(heldStore)
+		defer close(store)
+		s := Save{StoreIndex: r.index, Index: r.index + 1, View: func() (Store, error) { return store, nil }}
+		s.Revision, s.LastRevision = r.revision, r.revision+1
+		for i, old := range []*pb.PastNode{{Size: maxBlockBytes, Contents: make([]byte, maxBlockBytes)}, {Size: 1, HasContents: true}} {
+			s.List = append(s.List, &pb.HistoryEvent{Path: "/f", Revision: s.LastRevision, Number: pb.FirstNumberIn(s.Index) + uint64(i), Old: old})
+		}
+		r.index++
+		m.Record(s)
+		if events, err := m.ask(&pb.HistoryQuery{Path: "/f"}); !isCode(err, pb.Code_OVERLOADED) {
+			t.Errorf("a replica that has half of the entry gives %d events, %v", len(events), err)
+		}
+	})
+}
+
+func TestRightsAreNotJudgedByAStateThatIsBehindTheHistory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 1, Config{})
+		r.save(put("/f", "v"))
+		call := &pb.HistoryCall{Query: &pb.HistoryQuery{Path: "/f"}, Principal: &pb.Principal{Name: "alice", Role: pb.Principal_CLIENT}}
+		if reply := r.members[0].Serve(t.Context(), call); reply.Error.GetCode() != pb.Code_OVERLOADED {
+			t.Errorf("got %v", reply)
+		}
+	})
+}
+
+// A page's read has others inside it, for past rights.
+func TestAFileIsNotDroppedBecauseAnotherHasGone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 1, Config{})
+		first := r.save(put("/f", "the first value"))
+		r.save(put("/f", "another"))
+		m := r.members[0]
+		m.stop()
+		m.start()
+		r.save()
+		if m.read(m.snapshot().segments[0], func(segmentFile) error { return m.read(&segment{id: 99}, nil) }) == nil {
+			t.Fatal("it read a file that is not there")
+		}
+		time.Sleep(2 * beat)
+		wantContents(t, m, "/f", first, "the first value")
+	})
+}

@@ -9,6 +9,8 @@ import (
 	"github.com/tallowmere/bastion/internal/clock"
 )
 
+var errReplaced = errors.New("a file of the history has gone")
+
 // A keeper rewrites and deletes the finished segments. Nothing else does.
 type keeper struct {
 	*History
@@ -51,12 +53,19 @@ func (s snapshot) finished() []*segment {
 }
 
 // read is folder.read, and has a segment dropped if it is damaged. It is then a hole, which peers can fill.
+// One read may be inside another, so its errors are never those that would have the outer one's segment dropped too.
 func (h *History) read(s *segment, use func(segmentFile) error) error {
 	err := h.dir.read(s, use)
-	if errors.Is(err, errDamaged) || errors.Is(err, os.ErrNotExist) {
-		h.update(func() { h.damaged = append(h.damaged, s.id) })
-		h.wakeKeeper()
+	switch {
+	case errors.Is(err, os.ErrNotExist):
+		err = errReplaced // mutant:H1-inner-read
+	case errors.Is(err, errDamaged):
+		err = errors.New(err.Error())
+	default:
+		return err
 	}
+	h.update(func() { h.damaged = append(h.damaged, s.id) })
+	h.wakeKeeper()
 	return err
 }
 

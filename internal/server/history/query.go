@@ -181,6 +181,9 @@ func (p *pager) addSegments() error {
 			continue
 		}
 		if p.reached.Before(s.after) {
+			if p.after.Before(p.reached) { // a gap only begins a page, so that the proxy can ask others for that
+				return errPageIsFull
+			}
 			p.addGap(pb.HistoryEvent_GAP, revisions{p.reached.Revision, s.after.Revision}, s.oldest)
 			p.reached = s.after
 		}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -85,7 +86,10 @@ func (m *member) ProposeAct(*pb.Act) *pb.Error { return nil }
 func (m *member) SaveSoon()                    {}
 func (m *member) HasIssued(uint64) bool        { return true }
 
-func (m *member) Guards([]string, string) ([]state.Guard, uint64) { return nil, 0 }
+// Guards are those of a state that has applied nothing, and lets everybody read.
+func (m *member) Guards(paths []string, _ string) ([]state.Guard, uint64) {
+	return slices.Repeat([]state.Guard{{Exists: true, Readers: pb.Everyone}}, len(paths)), 1
+}
 
 func (m *member) Peers() (others []*pb.Address, master *pb.Address) {
 	for _, o := range m.rig.members {

@@ -177,7 +177,11 @@ func (v *viewer) past(key pastKey) []version {
 		return past
 	}
 	h := v.history
-	if !h.hurry(v.ctx, func() bool { return h.files.end().Revision >= v.revision }) { // or the version that a guard has replaced is nowhere
+	hasCaughtUp := func() bool {
+		end := h.files.end()
+		return end.Revision > v.revision || end.Revision == v.revision && end.WholeIndex() == end.Index()
+	}
+	if !h.hurry(v.ctx, hasCaughtUp) { // or the version that a guard has replaced is nowhere
 		v.err = overloaded("this replica's history is behind")
 		return nil
 	}
@@ -249,9 +253,14 @@ func (v *viewer) lookAhead(records []record) {
 }
 
 func (v *viewer) lookUp(paths []string) {
+	recorded := v.history.snapshot().end().Revision
 	guards, revision := v.history.cell.Guards(paths, v.principal)
-	if len(guards) < len(paths) {
+	switch {
+	case len(guards) < len(paths):
 		v.err = overloaded("this replica is stopping")
+		return
+	case revision < recorded: // mutant:H2-replaying
+		v.err = overloaded("this replica is replaying its log")
 		return
 	}
 	v.revision = max(v.revision, revision)

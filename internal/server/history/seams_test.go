@@ -206,3 +206,28 @@ func TestZooKeepersNodesHaveAHistoryButAreNotReverted(t *testing.T) {
 	_, err = c.root.PlanRevert(c.ctx, "/zk", then)
 	is(t, err, bastion.ErrInvalid)
 }
+
+func TestWhatOneReplicaStillHasIsNoGap(t *testing.T) {
+	c := startCell(t, 3, replica.Config{})
+	value := strings.Repeat("the old value", 100)
+	then := c.do(write("/f", value))
+	c.do(write("/f", "new"))
+	for i := range 3 {
+		c.until("it is recorded", func() bool { return c.hasOnDisk(i, value) })
+	}
+	for i := range 3 {
+		if i < 2 {
+			c.Configs[i].HistoryAge = time.Second
+		}
+		is(t, c.Replicas[i].Close(), nil)
+		is(t, c.Restart(i), nil)
+		_, err := c.AwaitHealthy()
+		is(t, err, nil)
+	}
+	c.until("two have dropped it", func() bool { return !c.hasOnDisk(0, value) && !c.hasOnDisk(1, value) })
+	_, err := admin.Cell{Addrs: c.Addrs()}.HandOver(c.ctx, c.Configs[2].Name) // and so it is asked last
+	is(t, err, nil)
+	client := c.dial(c.Replicas[2].Addr(), bastion.WithPrincipal("root", true), bastion.WithPlacement(bastion.Pinned))
+	c.wantAt(client, "/f", then, value)
+	c.wantHistory(client, "/f", "root put /f", "root put /f")
+}

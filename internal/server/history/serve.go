@@ -5,7 +5,6 @@ import (
 	"errors"
 	"hash/maphash"
 	"math/rand/v2"
-	"os"
 	"slices"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -72,7 +71,7 @@ func (h *History) IsCopying() bool {
 // againIfReplaced repeats a read that the keeper has overtaken.
 func againIfReplaced(ctx context.Context, read func() error) error {
 	err := read()
-	for errors.Is(err, os.ErrNotExist) && clock.Sleep(ctx, poll) {
+	for errors.Is(err, errReplaced) && clock.Sleep(ctx, poll) {
 		err = read()
 	}
 	return err
@@ -84,7 +83,7 @@ func (h *History) answer(ctx context.Context, q *pb.HistoryQuery, who *pb.Princi
 	if err != nil {
 		return nil, err
 	}
-	hasCaughtUp := func() bool { return h.files.end().Index() >= located.Index } // mutant:H1-fresh
+	hasCaughtUp := func() bool { return h.files.end().WholeIndex() >= located.Index } // mutant:H1-fresh
 	if q.Wait && !h.await(ctx, hasCaughtUp) || !h.hurry(ctx, hasCaughtUp) {
 		return nil, overloaded("this replica's history is behind")
 	}
@@ -190,7 +189,7 @@ func (h *History) propose(ctx context.Context, act *pb.Act) *pb.Error {
 	isLogged := false
 	h.hurry(ctx, func() bool {
 		_, isLogged = h.findAct(act.Id)
-		return isLogged || h.files.end().Index() >= index
+		return isLogged || h.files.end().WholeIndex() >= index
 	})
 	if isLogged {
 		return nil

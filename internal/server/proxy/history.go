@@ -5,6 +5,7 @@ package proxy
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -111,18 +112,42 @@ func (p *Proxy) askHistory(call *pb.HistoryCall) (*pb.HistoryPage, *pb.Error) {
 		return 1
 	}
 	slices.SortStableFunc(replicas, func(a, b *pb.Address) int { return rank(a) - rank(b) })
+	var best *pb.HistoryReply
 	for _, to := range replicas {
 		if !p.hears(to.Name) && to != master {
 			continue
 		}
-		if reply, _ := p.CallHistory(p.ctx, to, call); reply != nil && reply.Error.GetCode() != pb.Code_OVERLOADED {
+		reply, _ := p.CallHistory(p.ctx, to, call)
+		if reply == nil || reply.Error.GetCode() == pb.Code_OVERLOADED {
+			continue
+		}
+		if best == nil || lacksThrough(call.Query, reply) < lacksThrough(call.Query, best) {
+			best = reply
 			p.history.mu.Lock()
 			p.history.preferred = to.Name
 			p.history.mu.Unlock()
-			return reply.Page, reply.Error
+		}
+		if lacksThrough(call.Query, best) == 0 { // mutant:H1-ask-others
+			break
 		}
 	}
-	return nil, errNoHistory
+	if best == nil {
+		return nil, errNoHistory
+	}
+	return best.Page, best.Error
+}
+
+// lacksThrough returns the last revision that an answer is without, or 0. Another replica, whose disk has not been full, may have it.
+func lacksThrough(q *pb.HistoryQuery, reply *pb.HistoryReply) (revision uint64) {
+	if reply.Error.GetCode() == pb.Code_MISSED {
+		return math.MaxUint64
+	}
+	for _, e := range reply.Page.GetEvents() {
+		if e.Op == pb.HistoryEvent_GAP || e.Op == pb.HistoryEvent_TRIMMED && q.AsOf != 0 {
+			revision = max(revision, e.Until)
+		}
+	}
+	return revision
 }
 
 func (p *Proxy) hears(replica string) bool {
