@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 type counts = map[pb.HistoryEvent_Op]int
@@ -334,4 +335,29 @@ func TestFittedTrimsSayAtLeastAsMuch(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestKnownIssueAQuietDirectoryAmongCountlessBusyNamesShowsAGap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 1, Config{Bytes: MinBytes})
+		r.save(put("/app/config/limits", "v"))
+		padding := strings.Repeat("n", 200)
+		for s := range 200 {
+			var changes []change
+			for i := range 100 {
+				changes = append(changes, put(fmt.Sprintf("/app/job-%d-%d-%s", s, i, padding), "v"))
+			}
+			r.save(changes...)
+		}
+		got := r.members[0].count("/app/config")
+		if got[pb.HistoryEvent_PUT] != 1 {
+			t.Fatalf("its events are %v", got)
+		}
+		knownbug.Expect(t, func() error {
+			if got[pb.HistoryEvent_TRIMMED] > 0 {
+				return fmt.Errorf("it has lost nothing, and its events are %v", got)
+			}
+			return nil
+		})
+	})
 }
