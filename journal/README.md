@@ -290,7 +290,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [edge-frames](edge-frames.md) | half the allocations for a call, and why proxies send no fewer batches |
 | [late-renewals](late-renewals.md) | a late renewal says what was missed, and the client keeps the rest of its cache |
 | [region-machines](region-machines.md) | `region` on many machines: what gives way, and the mends |
-| [where-the-time-goes](where-the-time-goes.md) | each phase of the main job on many machines, beside the limit of the hardware |
+| [where-the-time-goes](where-the-time-goes.md) | each phase of the main job on many machines, beside the limit of the hardware; and [the runs on one machine](runs/after-the-stages.md) |
 | [shards](shards.md) | a master on many cores: phases, against shards that run freely |
 | [region-on-one-machine](region-on-one-machine.md) | a quarter of a region on 32 cores, and what would break at ten million sessions |
 | [packed](packed.md) | a million sessions on 32 cores, with no sockets: what that costs, what it leaves out, and how `1c4515cb` does |

@@ -13,7 +13,7 @@ The main job's worst second was 444 ms in both runs, against a limit of about 65
 No run had a violation, a lost session or leader, or a failed operation, in 42, 42 and 73 million answers.
 
 At `4cb00e58`, with the defaults. Five replicas of 8 cores; 9 proxies and 12 drivers of 4 cores, and 18 of each for `region`. They are virtual machines on shared AMD EPYC hosts (family 26), which withheld 0.2 to 1.3 cores from each on average.
-Traffic goes through tunnels that use the machines' own cores. We added no delay between zones. The master was killed, stopped by a signal, and cut off by a firewall.
+Traffic goes through tunnels that use the machines' own cores. The kernel counts each byte twice there, so the rates of sending here are half the lab's. We added no delay between zones. The master was killed, stopped by a signal, and cut off by a firewall.
 The commands are [the usual ones, with `sample`](../lab/README.md#on-many-machines), and `run` prints the same table on one machine. These are all the runs made. Where a cell has two figures they are of runs 1 and 2. Only run 1 was profiled, and **its drivers were 11.9 ms late at p99, which is over the 10 allowed**.
 
 What the hardware did alone:
@@ -97,3 +97,42 @@ By the execution trace of the main job's master, the coordinator runs for 38% of
 | and the worst second, ms | 84, 89 | 99, 82 |
 
 So the rise in memory came with the lab, and not with the servers.
+
+# After the master's stages
+
+## The question
+
+The master now admits changes in its shards and plans entries ahead, proxies pace fan-outs by their delay, and replicas keep a history. One full machine showed less memory but no shorter waits.
+**On separate machines, which of the waits above have gone?** The two commits take turns on the same machines, since hosts differ more than commits do.
+
+## The answer
+
+**None that these runs can show. The servers' memory fell from 14 GiB to 9.7.** The machines still mostly wait for round trips and for slow hosts. The one whole run of `6e988ea3` is better than both of `4cb00e58` in some rows, and worse in others.
+[On one machine](runs/after-the-stages.md), with the old coordinator nine tenths busy, the median change did fall from 20 ms to 12.
+
+Six runs were made, `6e988ea3` first, both under that commit's lab, on new machines of the same sizes. **The first three have no result, and their answers were not checked:** our schedule gave each run a fixed time, and ended
+the busiest driver while it was still closing its sessions or saving its history. The other three had no violation, lost session or leader, or failed operation, in 42 million answers each.
+
+This table is run 5, of `6e988ea3`, and has runs 4 and 6, of `4cb00e58`, in brackets. Run 4's drivers were 15 ms late at p99. A bare round trip took 2.1 to 2.7 ms at the median in run 5, and 12 to 23 at p99. A replica could send 680 MiB/s.
+
+| phase | half | 90% | last | one change: p50; p99 | the limit | up to the 90% | the last |
+|---|---|---|---|---|---|---|---|
+| loading, s | 19.7 (23.9, 19.7) | 24.8 (29.6, 25.3) | 26.0 (31.1, 26.7) | 129; 321 ms | 11.7 | Sending 357 MiB/s. The master's machine: 1.7 + 1.8 cores, and 1.4 withheld. | no tail |
+| first start, s | 15.2 (15.8, 14.6) | 31.8 (28.7, 24.2) | 36.7 (35.2, 29.2) | 23; 177 ms | 2.4 | Waiting. Proxies' machines: 0.6 + 0.9 cores of 4. | One driver had 35% of the last tenth, and 9% of all. |
+| steady state | 24.6 (47.2, 20.1) | 46 (98, 36) | 203 (305, 274) | 24.6; 84 (172, 78) | p50 7.6; p99 23 | Waiting. The master: 1.3 + 0.6 cores, with 0.8 threads waiting for one and 1.4 withheld. | slow hosts |
+| the master is killed | 85 (164, 73) | 112 (194, 93) | 138 (210, 117) | 75; 138 | 13 | Waiting 46 ms (43, 42) for the election. | the backlog |
+| it is paused | 187 (185, 288) | 212 (205, 322) | 222 (234, 409) | 133; 225 | 63 | Waiting 95 ms (82, 145) for the election. | the backlog |
+| it is cut off | 170 (113, 94) | 196 (146, 167) | 210 (155, 242) | 129; 214 | 63 | Waiting 64 ms (69, 73) for the election. | the backlog |
+| widest fan-out | 94 (99, 129) | 111 (125, 145) | 212 (191, 195) | 87 | 14 | Waiting for the write. | One driver had 99% of the last tenth. |
+
+| run | 1, new | 2, old | 3, new | 4, old | 5, new | 6, old |
+|---|---|---|---|---|---|---|
+| worst second, ms | | | | 223 | 185 | 317 |
+| steady p99, ms | | | | 129 | 87 | 82 |
+| caches lapsed | | | | 38 | 0 | 757 |
+| servers' memory before the first fault, GiB | 9.7 | 14.0 | 9.7 | 14.3 | 9.8 | 14.0 |
+| a change at the master then, mean ms | 17.9 | 7.1 | 5.5 | 11.7 | 8.0 | 7.2 |
+| its coordinator, % busy | 47 | 57 | 51 | 49 | 51 | 57 |
+| elections in the logs, where the founding and the faults make four | 4 | 6 | 8 | 6 | 5 | 5 |
+
+In runs 4 to 6 the further elections were of masters that resigned as slow, before the sessions were opened. We did not look into those of runs 2 and 3.
