@@ -1,7 +1,10 @@
 # A master in stages
 
-**In short.** Consensus, the planning of entries and the work of each request now run beside the coordinator. A change of `region`'s burst costs that goroutine 7 to 9 µs,
-where it cost 19, against a roofline of 2. A lone caller is no slower. It has yet to be measured at full size. The coordinator still invalidates, orders, installs and replies.
+**In short.** Consensus, the planning of entries and the work of each request now run beside the coordinator. In a benchmark of `region`'s burst a change costs that goroutine 7 to 9 µs,
+where it cost 19, against a roofline of 2. A lone caller is no slower. The coordinator still invalidates, orders, installs and replies.
+
+**A real fleet gained far less.** [On 32 cores](runs/after-the-stages.md), at 16,500 changes a second, the median wait fell from 20 ms to 12 for a third more CPU, but the coordinator was still 81% busy, where it had been 92%.
+A burst of 40,000 was served no better. So the benchmark leaves out much of what that goroutine does or waits for: profile such a run before believing the last section. Scale 1 has not been run.
 
 ## The problem
 
@@ -121,7 +124,7 @@ In both of the newer program's runs at rate 8, some watcher had yet to see a cha
 | taking changes for the store | 0.6 | |
 | waiting for shards to stop | 0.5 | less on idle cores |
 
-A plan takes about 5 µs and cannot overlap an install, so all of those together would stop at about 7. That is why they are not built. Beyond that, entries must be planned in parts, side by side.
+A plan takes about 5 µs and cannot overlap an install, so all of those together would stop at about 7. Beyond that, entries must be planned in parts, side by side.
 To make and encode answers is about 5% of the master's CPU, and none of it is the coordinator's. System calls to write them are a fifth.
 
 | step | built |
