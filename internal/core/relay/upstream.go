@@ -18,6 +18,7 @@ func (r *Relay) Connect(id ClientID, principal *pb.Principal, secret uint64) {
 	c := r.clients.byID[id]
 	c.cache.tracked = secret == 0 // mutant:C10-Connect
 	r.lists.add(c)
+	r.fanouts.window.distances.add(c)
 }
 
 // SetClientAddr says where a client has connected from, for the master to tell operators.
@@ -35,6 +36,7 @@ func (r *Relay) Disconnect(id ClientID) {
 	}
 	r.scouts.noteLeft(r.now, c)
 	r.clients.remove(id)
+	r.fanouts.window.distances.remove(c)
 	r.lists.noteLeft(r.latest, c)
 	for _, k := range shared {
 		r.finishShared(k, nil)
@@ -90,7 +92,7 @@ func (r *Relay) FromHandle(now clock.Instant, c Handle, f *pb.ClientFrame) {
 	}
 	if len(f.Acks) > 0 || f.Receipt {
 		c.givesReceipts = f.Receipt
-		r.fanouts.window.noteReply(now, c)
+		r.fanouts.noteReply(now, c)
 	}
 	for _, ack := range f.Acks[:min(len(f.Acks), c.pendingAcks)] { // so that a flood goes no further
 		c.pendingAcks--
