@@ -106,6 +106,35 @@ Not built, with what arithmetic says of each:
 
 ## What it costs
 
-- If most clients are slow for their own reasons, or are far away behind a relay that hides that from the kernel, the window stays at its least. A proxy is then sure to tell only 3,200 a second, though renewals carry an invalidation to all within 2 s. It used to be sure of 19,000, and answers did not wait at all.
+- If most of a principal's clients are slow for their own reasons, and a few are not, its fan-outs take up to 1.8 s: see [below](#late-clients). Answers used not to wait at all.
 - On cores that others keep busy, a fan-out now gives way to them too. With 3,000 watchers and a load average of 250, the last came after 157 and 135 ms, against 129 and 117 before. In a third pair, which was disturbed, it was 280 against 489.
 - Clients of `1c4515cb` give no receipts, so their answers are not paced.
+
+## Late clients
+
+The window's author warned that slow or distant clients would hold it at its least, for every principal. An independent test of the relay's core (`lateclients_test.go`) showed that they did.
+The times are simulated, until the last invalidation is sent, and nothing but the clients is slow.
+
+| ms | `4cb00e58` | one window | with lanes |
+|---|---|---|---|
+| 15,000 clients behind a TCP relay, 10 ms away | 112 | 2,376 | 81 |
+| 50 ms away | 301 | 4,650 | 301 |
+| 150 ms away | 540 | 4,650 | 620 |
+| 15,000, of which 49 in 50 are 80 ms late | 380 | 4,650 | **1,810** |
+| 5,000 prompt ones, beside another principal's 10,000 such | 200 | 203 | 12 |
+| the same, in 50 fan-outs each | 181 | 822 | 12 |
+
+Three rules did that (`relay/lane.go`, and `tick` in `relay/pace.go`):
+
+- **A lane for each principal.** Lanes take turns at the shared window. Prompt replies also earn a lane room of its own, which nobody else's lateness takes. A real queue makes all replies late, so then no lane earns any.
+- **Distance is not a queue.** The least delay of all a principal's replies is discounted, once 32 have come for frames that were sent in the least window. Without that condition a principal that came late to a queue would take it for distance, and add to it.
+- **News is due in 1.8 s.** A tick sends as many parts as that takes, from one up to six, which is the rate that `4cb00e58` was sure of. By arithmetic that does for 34,000 frames. With 7,500 it stays at one part for the first 1.2 s, so that a full machine is not swamped sooner than it must be.
+
+With fifty principals at one bottleneck the times are as they were (400 ms for each half of a publish), and a frame's longest wait is 6.5 and 9.1 ms, against 5.3 and 9.1. **No real cell has been timed with lanes.**
+
+We first gave the own window to each fan-out ("relay: give each fan-out a window of its own"). Each then needed a turn before it could earn anything, and so waited behind all of a tenant's new ones.
+
+Still open, in [KNOWN_ISSUES.md](../KNOWN_ISSUES.md#long-waits): the fourth row, and that answers are not paced when each watcher has its own principal, since each call is then the asker of a shared read. The second was so before lanes too.
+A fan-out for several principals goes in its first client's lane, so late cachers of a shared file can slow that lane while it lasts. The 1.8 s does not follow a cache lease that is set shorter.
+
+A watcher's deferred answer comes exactly once when the link to the same master is lost and made again, as after a failover; each has a test.

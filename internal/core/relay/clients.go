@@ -64,7 +64,7 @@ type client struct {
 	patience                 patience      // likewise
 	timed                    timedFrame    // the fanoutWindow's
 	roundTrip                time.Duration // likewise: the least that the network takes
-	distance                 *distance     // likewise
+	lane                     *lane         // likewise
 	givesReceipts            bool          // likewise
 	unsent                   unsent        // the uplink's
 	lastPingPeriod           clock.Instant // the busyDetector's

@@ -5,9 +5,6 @@ package relay
 // it is long, as LEDBAT's does (RFC 6817). A fan-out thus takes all the capacity that is spare, wherever the bottleneck is.
 //
 // Invalidations are acknowledged anyway. Answers are not, so one in every few asks for a receipt, which counts for them all.
-//
-// Clients can also be late by themselves, and that must not slow other principals (P11). So each fan-out has
-// a window of its own as well, which only its own clients' replies move, and it may send when either has room.
 
 import (
 	"time"
@@ -25,7 +22,7 @@ const (
 	silentTicks = 10
 )
 
-// A fanoutWindow bounds the frames of fan-outs that clients have yet to take. It starts at its smallest.
+// A fanoutWindow bounds the frames of fan-outs that clients have yet to take. The zero value is the smallest.
 type fanoutWindow struct {
 	extra float64 // its size, less minWindow
 	out   int     // the sum of outByTick
@@ -35,24 +32,7 @@ type fanoutWindow struct {
 
 	uncounted int // answers since the last that asked for a receipt
 
-	sending   *fanout // whose frames are being counted; nil for a small one
-	distances distances
-}
-
-// An ownWindow is the room that one fan-out's clients have earned by replying promptly. It starts with none.
-type ownWindow struct {
-	size float64
-	out  int
-}
-
-// hasRoomForPart rounds up, since even the promptest replies earn a little less than their frames.
-func (w *ownWindow) hasRoomForPart() bool { return float64(w.out+fanoutPart/2) <= w.size }
-
-func (w *ownWindow) noteReply(frames int, growth float64) {
-	if isInUse := float64(2*(w.out+fanoutPart)) >= w.size; isInUse || growth < 0 {
-		w.size = max(w.size+growth*float64(frames), 0)
-	}
-	w.out -= frames
+	sending *lane // in which frames count too, if any
 }
 
 // A timedFrame is the frame whose reply a window awaits from one client.
@@ -61,8 +41,8 @@ type timedFrame struct {
 	tick   uint64
 	frames int // how many it stands for; zero if there is none
 
-	of       *fanout // may be nil
-	wasLeast bool    // the window was, when it was sent
+	lane     *lane // may be nil
+	wasLeast bool  // the window was, when it was sent
 }
 
 func (w *fanoutWindow) size() int     { return minWindow + int(w.extra) }
@@ -76,9 +56,9 @@ func (w *fanoutWindow) awaitReply(now clock.Instant, c *client, frames int) bool
 	if w.isOut(c.timed) {
 		return false
 	}
-	c.timed = timedFrame{sentAt: now, tick: w.ticks, frames: frames, of: w.sending, wasLeast: w.extra < fanoutPart}
+	c.timed = timedFrame{sentAt: now, tick: w.ticks, frames: frames, lane: w.sending, wasLeast: w.extra < fanoutPart}
 	if w.sending != nil {
-		w.sending.own.out += frames
+		w.sending.out += frames
 	}
 	w.outByTick[w.ticks%silentTicks] += frames
 	w.out += frames
@@ -105,13 +85,13 @@ func (w *fanoutWindow) noteReply(now clock.Instant, c *client) {
 		return
 	}
 	c.timed = timedFrame{}
-	delay := c.distance.discount(max(now.Sub(p.sentAt)-c.roundTrip, 0), p.wasLeast)
+	delay := c.lane.distance.discount(max(now.Sub(p.sentAt)-c.roundTrip, 0), p.wasLeast)
 	growth := max(1-float64(delay)/float64(targetDelay), -0.5)
 	if isInUse := 2*w.out >= w.size(); isInUse || growth < 0 {
 		w.extra = max(w.extra+growth*float64(p.frames), 0)
 	}
-	if p.of != nil {
-		p.of.own.noteReply(p.frames, growth)
+	if p.lane != nil {
+		p.lane.noteReply(p.frames, growth)
 	}
 	if w.isOut(p) {
 		w.outByTick[p.tick%silentTicks] -= p.frames

@@ -1,11 +1,13 @@
 package relay
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 // A lateFleet's clients acknowledge after delays that the kernel does not know of. Nothing else is slow.
@@ -51,7 +53,9 @@ func (f *lateFleet) runUntilTold(id ClientID) time.Duration {
 			f.Tick(f.time)
 		}
 		for _, from := range f.acks[f.time] {
-			f.send(from, &pb.ClientFrame{Acks: []*pb.Ack{{Epoch: f.epoch, Id: 1}}, Receipt: true})
+			if f.Handle(from) != nil {
+				f.send(from, &pb.ClientFrame{Acks: []*pb.Ack{{Epoch: f.epoch, Id: 1}}, Receipt: true})
+			}
 		}
 		for f.FanningOut() {
 			f.FanOut(f.time)
@@ -89,7 +93,7 @@ func TestLateClientsAreAllToldWithinACacheLease(t *testing.T) {
 	}
 }
 
-func TestOnePrincipalsLateAcknowledgementsDoNotSlowAnothersFanout(t *testing.T) {
+func TestOnePrincipalsLateAcknowledgementsDoNotSlowAnothersFanouts(t *testing.T) {
 	const tenants, others = 10_000, 5000
 	for _, fanouts := range []ClientID{1, 50} {
 		f := newLateFleet(t, tenants, others, func(id ClientID) time.Duration {
@@ -101,10 +105,102 @@ func TestOnePrincipalsLateAcknowledgementsDoNotSlowAnothersFanout(t *testing.T) 
 		for i := range fanouts {
 			f.startTelling(i*tenants/fanouts+1, (i+1)*tenants/fanouts)
 		}
-		f.runUntilTold(tenants/fanouts*(fanouts-1) + 1)
-		f.startTelling(tenants+1, tenants+others)
-		if took := f.runUntilTold(tenants + others); took > 20*time.Millisecond {
-			t.Errorf("beside %d late fan-outs it took %v", fanouts, took)
+		f.runUntilTold(firstFrames + 1)
+		for i := range fanouts {
+			f.startTelling(tenants+i*others/fanouts+1, tenants+(i+1)*others/fanouts)
 		}
+		if took := f.runUntilTold(tenants + others); took > 30*time.Millisecond {
+			t.Errorf("with %d fan-outs each it took %v", fanouts, took)
+		}
+	}
+}
+
+func TestLaneIsForgottenWithItsLastClientButItsNewsStillGoes(t *testing.T) {
+	const tenants, others = 1, 4 * firstFrames
+	f := newLateFleet(t, tenants, others, mostlyLate)
+	f.startTelling(1, tenants+others)
+	f.Disconnect(1)
+	if took := f.runUntilTold(tenants + others); took >= cacheLease || len(f.fanouts.lanes) != 1 {
+		t.Errorf("it took %v, and there are %d lanes", took, len(f.fanouts.lanes))
+	}
+}
+
+// publishThroughBottleneck reports whether an invalidation, or then the answers, were slow or made a long queue.
+// The kernel knows nothing of the distance.
+func publishThroughBottleneck(t *testing.T, clients, principals ClientID, distance time.Duration) error {
+	const perFrame = 40 * time.Microsecond
+	b := newBottleneck(t, 0, perFrame, 200*time.Microsecond+distance)
+	b.out = b.fleet
+	for id := range clients {
+		b.open(id+1, fmt.Sprint("p", id%principals))
+	}
+	b.out = b
+	for _, start := range []func(){func() { b.invalidate(1, "/f") }, b.answerInBatches} {
+		start()
+		if took := b.run(int(clients)); took > time.Duration(clients)*perFrame*3/2 || b.longestWait > 3*targetDelay+distance {
+			return fmt.Errorf("it took %v, and a frame waited for %v", took, b.longestWait)
+		}
+	}
+	return nil
+}
+
+// What lanes earn, and what is put down to distance, must not lengthen a queue that is real.
+func TestLanesKeepASharedQueueShort(t *testing.T) {
+	if err := publishThroughBottleneck(t, 10_000, 50, 0); err != nil {
+		t.Errorf("with fifty principals %v", err)
+	}
+	if err := publishThroughBottleneck(t, 10_000, 1, 20*time.Millisecond); err != nil {
+		t.Errorf("behind a TCP relay %v", err)
+	}
+}
+
+func TestKnownIssueAnswersAreNotPacedIfEachWatcherHasItsOwnPrincipal(t *testing.T) {
+	err := publishThroughBottleneck(t, 2000, 2000, 0)
+	knownbug.Expect(t, func() error { return err })
+}
+
+func TestKnownIssueFewPromptClientsHideTheirPrincipalsDistance(t *testing.T) {
+	const clients = 15_000
+	f := newLateFleet(t, clients, 0, mostlyLate)
+	f.startTelling(1, clients)
+	took := f.runUntilTold(clients)
+	knownbug.Expect(t, func() error {
+		if took > 12*mostlyLate(1) {
+			return fmt.Errorf("it took %v", took)
+		}
+		return nil
+	})
+}
+
+func (b *bottleneck) answerInBatches() {
+	for range b.clients.len() {
+		if len(b.calls) == 0 {
+			return
+		}
+		replies := &pb.Replies{Reply: fileAt(10, 11)}
+		for _, call := range b.calls {
+			replies.Clients = append(replies.Clients, call.Client)
+			replies.Ids = append(replies.Ids, call.Request.Id)
+		}
+		b.calls = nil
+		b.say(&pb.Downlink{Bulk: true, Taken: maxInflight, Replies: []*pb.Replies{replies}})
+	}
+}
+
+func TestAnswerThatWaitsItsTurnComesOnceThoughTheSameMasterIsDialledAgain(t *testing.T) {
+	const clients = 2 * firstFrames
+	f := newUnsharedPolls(t, clients)
+	f.LinkDown("master")
+	f.wait(10 * time.Millisecond)
+	f.epoch--
+	f.failover()
+	for range clients {
+		for len(f.calls) > 0 {
+			f.reply(fileAt(10, 11))
+		}
+		f.wait(10 * time.Millisecond)
+	}
+	for id := range ClientID(clients) {
+		f.wantHeard(id+1, "cache 11")
 	}
 }

@@ -18,129 +18,164 @@ const (
 	firstFrames = 4 * fanoutPart
 	// Past maxUnsentFrames a new fan-out is sent at once, which slows the link that brought it.
 	maxUnsentFrames = 1 << 18
-	// Once a fan-out has taken overdueTicks, so many frames go in each tick, whatever the window.
-	overdueFrames = 6 * fanoutPart
-	overdueTicks  = 100
+	// Whatever the window, news goes within dueTicks, a little under the usual cache lease, if maxAssuredParts in each tick will do.
+	dueTicks        = 180
+	maxAssuredParts = 6
 )
 
 type fanoutQueue struct {
 	// The answers to callers who wait are calls like any other: they go first, and need no room in the window.
-	calls, news fanoutTurns
-	window      fanoutWindow
-	prompt      fanoutTurns // those of the news that have room of their own
+	calls  fanoutTurns
+	news   []*lane // those that have any, in turn
+	prompt []*lane // those that had room of their own
+	lanes  lanes
+	window fanoutWindow
 
-	unsent   int // frames, in all of them
-	sentNews int // frames that have had their turn since the last Tick
+	unsent    int // frames, in all of them
+	sentParts int // of news in its turn, since the last Tick
+	lateTicks int // for which there has been news to send
 }
 
-type fanoutTurns []*fanout
+type fanoutTurns []fanout
 
 type fanout struct {
 	next, end int
 	send      func(i int)
-	startedAt uint64 // the window's tick
-	isNews    bool
-
-	own      ownWindow
-	isPrompt bool // it is in the queue's prompt
 }
 
-func (t *fanoutTurns) pop() *fanout {
-	f := (*t)[0]
-	(*t)[0] = nil
-	*t = (*t)[1:]
-	return f
+func takeFirst[Q ~[]T, T any](queue *Q) T {
+	var zero T
+	first := (*queue)[0]
+	(*queue)[0] = zero
+	*queue = (*queue)[1:]
+	return first
 }
 
-// start has send called for each number below n, in order, and at once if they are few. The turns are q's calls or its news.
-func (q *fanoutQueue) start(turns *fanoutTurns, n int, send func(i int)) {
-	if n <= fanoutPart || q.unsent+n > maxUnsentFrames {
-		for i := range n {
-			send(i)
-		}
+// startCalls has send called for each number below n, in order, and at once if they are few.
+func (q *fanoutQueue) startCalls(n int, send func(i int)) {
+	q.sendPart(&q.calls, fanout{end: n, send: send}, q.admit(n, firstFrames))
+}
+
+// startNews is startCalls for invalidations and watchers' answers. To returns the client of a number, or nil if it has left.
+func (q *fanoutQueue) startNews(n int, to func(i int) *client, send func(i int)) {
+	var first *client
+	for i := 0; i < n && first == nil; i++ {
+		first = to(i)
+	}
+	if first == nil {
 		return
 	}
+	l := first.lane
+	l.wake(q.window.ticks)
+	most := firstFrames
+	if !q.window.hasRoom() { // or a file that fifty principals watch would have fifty head starts
+		most = 0
+	}
+	q.sendInLane(l, fanout{end: n, send: send}, q.admit(n, most))
+	q.noteWaiting(l)
+	q.notePrompt(l)
+}
+
+// admit counts a new fan-out's frames, and returns how many go at once.
+func (q *fanoutQueue) admit(n, most int) int {
 	q.unsent += n
-	f := &fanout{end: n, send: send, startedAt: q.window.ticks, isNews: turns == &q.news}
-	if f.isNews && !q.window.hasRoom() { // or a file that fifty principals watch would have fifty head starts
-		// It goes ahead of those that have had a turn, since only its clients' replies can earn it room of its own.
-		at := len(q.news)
-		if served := slices.IndexFunc(q.news, func(other *fanout) bool { return other.next > 0 }); served >= 0 {
-			at = served
-		}
-		q.news = slices.Insert(q.news, at, f)
-		return
+	if n <= fanoutPart || q.unsent > maxUnsentFrames {
+		return n
 	}
-	if q.sendPart(f, firstFrames); f.next < f.end {
-		*turns = append(*turns, f)
-	}
+	return most
 }
 
 // sendPart returns how many frames it has sent.
-func (q *fanoutQueue) sendPart(f *fanout, most int) int {
-	first, outer := f.next, q.window.sending
-	q.window.sending = f
+func (q *fanoutQueue) sendPart(turns *fanoutTurns, f fanout, most int) int {
+	first := f.next
 	for end := min(f.next+most, f.end); f.next < end; f.next++ {
 		q.unsent--
 		f.send(f.next)
 	}
-	q.window.sending = outer
-	if f.next == f.end {
-		f.send = nil // a silent client keeps f in memory
+	if f.next < f.end {
+		*turns = append(*turns, f)
 	}
 	return f.next - first
 }
 
-// sendNext is sendPart for the fan-out whose turn it is.
-func (q *fanoutQueue) sendNext(turns *fanoutTurns) int {
-	f := turns.pop()
-	sent := q.sendPart(f, fanoutPart)
-	if f.next < f.end {
-		*turns = append(*turns, f)
+// sendInLane is sendPart for frames that count in a lane's own window. Those of a fan-out that is never paced do not.
+func (q *fanoutQueue) sendInLane(l *lane, f fanout, most int) {
+	outer := q.window.sending // an answer may start another fan-out
+	if f.end > fanoutPart {
+		q.window.sending = l
 	}
-	return sent
+	q.sendPart(&l.turns, f, most)
+	q.window.sending = outer
+}
+
+func (q *fanoutQueue) sendCalls() int { return q.sendPart(&q.calls, takeFirst(&q.calls), fanoutPart) }
+
+// sendNews sends a part from the lane whose turn it is.
+func (q *fanoutQueue) sendNews() {
+	q.sentParts++
+	l := takeFirst(&q.news)
+	l.isWaiting = false
+	q.sendFrom(l)
+	q.noteWaiting(l)
+}
+
+// sendPrompt sends a part that needs no room in the shared window.
+func (q *fanoutQueue) sendPrompt() {
+	l := takeFirst(&q.prompt)
+	l.isPrompt = false
+	if !l.mayGoAlone() {
+		return
+	}
+	q.sendFrom(l)
+	if len(l.turns) == 0 {
+		l.isWaiting = false
+		q.news = slices.DeleteFunc(q.news, func(other *lane) bool { return other == l })
+	}
+	q.notePrompt(l)
+}
+
+func (q *fanoutQueue) sendFrom(l *lane) {
+	l.wake(q.window.ticks)
+	q.sendInLane(l, takeFirst(&l.turns), fanoutPart)
+}
+
+func (q *fanoutQueue) noteWaiting(l *lane) {
+	if !l.isWaiting && len(l.turns) > 0 {
+		l.isWaiting = true
+		q.news = append(q.news, l)
+	}
+}
+
+func (q *fanoutQueue) notePrompt(l *lane) {
+	if l != nil && !l.isPrompt && l.mayGoAlone() {
+		l.isPrompt = true
+		q.prompt = append(q.prompt, l)
+	}
 }
 
 // noteReply takes an acknowledgement or a receipt.
 func (q *fanoutQueue) noteReply(now clock.Instant, c *client) {
-	f := c.timed.of
+	l := c.timed.lane
 	q.window.noteReply(now, c)
-	if f != nil && !f.isPrompt && f.mayGoAlone() {
-		f.isPrompt = true
-		q.prompt = append(q.prompt, f)
-	}
+	q.notePrompt(l)
 }
 
-func (f *fanout) mayGoAlone() bool { return f.isNews && f.next < f.end && f.own.hasRoomForPart() }
-
-// sendPrompt sends a part that needs no room in the shared window.
-func (q *fanoutQueue) sendPrompt() {
-	f := q.prompt.pop()
-	if f.mayGoAlone() {
-		if q.sendPart(f, fanoutPart); f.next == f.end {
-			q.news = slices.DeleteFunc(q.news, func(other *fanout) bool { return other == f })
-		}
-	}
-	if f.isPrompt = f.mayGoAlone(); f.isPrompt {
-		q.prompt = append(q.prompt, f)
-	}
-}
-
-// tick sees that news moves, however slow or silent the clients. At first it sends only one part, since every
-// proxy's comes on top of the window, and a dozen proxies that sent four would swamp a full machine.
+// tick sees that news moves, however slow or silent the clients. It sends only the parts that it must if all are to go
+// when due, since every proxy's come on top of the window, and a dozen proxies that sent four would swamp a full machine.
 func (q *fanoutQueue) tick() {
 	q.window.tick(len(q.news) == 0)
 	for sent := 0; sent < firstFrames && len(q.calls) > 0; {
-		sent += q.sendNext(&q.calls)
+		sent += q.sendCalls()
 	}
-	least := fanoutPart
-	if slices.ContainsFunc(q.news, func(f *fanout) bool { return q.window.ticks-f.startedAt > overdueTicks }) {
-		least = overdueFrames
+	needed := q.unsent / fanoutPart / max(dueTicks-q.lateTicks, 1)
+	for q.sentParts < min(max(needed, 1), maxAssuredParts) && len(q.news) > 0 {
+		q.sendNews()
 	}
-	for q.sentNews < least && len(q.news) > 0 {
-		q.sentNews += q.sendNext(&q.news)
+	q.sentParts = 0
+	q.lateTicks++
+	if len(q.news) == 0 {
+		q.lateTicks = 0
 	}
-	q.sentNews = 0
 }
 
 // FanningOut reports whether FanOut has anything to send now.
@@ -154,9 +189,9 @@ func (r *Relay) FanOut(now clock.Instant) {
 	r.advance(now)
 	switch q := &r.fanouts; {
 	case len(q.calls) > 0:
-		q.sendNext(&q.calls)
+		q.sendCalls()
 	case len(q.news) > 0 && q.window.hasRoom():
-		q.sentNews += q.sendNext(&q.news)
+		q.sendNews()
 	case len(q.prompt) > 0:
 		q.sendPrompt()
 	}

@@ -141,11 +141,11 @@ func (r *Relay) finishShared(sent *call, reply *pb.Reply) {
 	})
 	r.sendNewest(s)
 	link, key := r.uplink.number, pb.InterestKey(r.id, s.question.name)
-	turns, finish := &r.fanouts.calls, r.answerCaller
+	finish := r.answerCaller
 	if s.question.wait {
-		turns, finish = &r.fanouts.news, r.answerWatcher
+		finish = r.answerWatcher
 	}
-	r.fanouts.start(turns, len(earlier), func(i int) {
+	send := func(i int) {
 		for _, next := range prefetch.Next(earlier, i) {
 			prefetch.Object(next.client)
 		}
@@ -162,7 +162,12 @@ func (r *Relay) finishShared(sent *call, reply *pb.Reply) {
 			k.queuedAt = r.now
 			r.uplink.queueCall(r.now, c, k)
 		}
-	})
+	}
+	if s.question.wait {
+		r.fanouts.startNews(len(earlier), func(i int) *client { return earlier[i].client }, send)
+	} else {
+		r.fanouts.startCalls(len(earlier), send)
+	}
 }
 
 // suitsAnother reports whether an answer, which may be nil, will do for a session whose interest was confirmed at a version.

@@ -18,7 +18,7 @@ func (r *Relay) Connect(id ClientID, principal *pb.Principal, secret uint64) {
 	c := r.clients.byID[id]
 	c.cache.tracked = secret == 0 // mutant:C10-Connect
 	r.lists.add(c)
-	r.fanouts.window.distances.add(c)
+	r.fanouts.lanes.add(c)
 }
 
 // SetClientAddr says where a client has connected from, for the master to tell operators.
@@ -36,7 +36,7 @@ func (r *Relay) Disconnect(id ClientID) {
 	}
 	r.scouts.noteLeft(r.now, c)
 	r.clients.remove(id)
-	r.fanouts.window.distances.remove(c)
+	r.fanouts.lanes.remove(c)
 	r.lists.noteLeft(r.latest, c)
 	for _, k := range shared {
 		r.finishShared(k, nil)

@@ -114,7 +114,7 @@ func (r *Relay) takeWide(message *pb.Invalidation, scope *pb.Wide) {
 	r.findCachers(w, scope)
 	ws.open = append(ws.open, w)
 	cachers := w.cachers
-	r.fanouts.start(&r.fanouts.news, len(cachers), func(i int) { r.tellInTurn(w, cachers, i) })
+	r.fanouts.startNews(len(cachers), func(i int) *client { return cachers[i].client }, func(i int) { r.tellInTurn(w, cachers, i) })
 	r.advanceWide(w)
 }
 
