@@ -138,3 +138,9 @@ Still open, in [KNOWN_ISSUES.md](../KNOWN_ISSUES.md#long-waits): the fourth row,
 A fan-out for several principals goes in its first client's lane, so late cachers of a shared file can slow that lane while it lasts. The 1.8 s does not follow a cache lease that is set shorter.
 
 A watcher's deferred answer comes exactly once when the link to the same master is lost and made again, as after a failover; each has a test. A client's frames in the inbox all reach the relay, in order, before its disconnect (`proxy/inbox_test.go`; it does not go through the poller).
+
+## Answers in their own lanes
+
+A batch of watchers' answers at first went in its first client's lane. A watch of an old version is answered at once, so one principal can fill every batch.
+An independent reading showed in a simulated relay that, beside 8,000 such watches and no receipts, another principal's one answer waited 1.8 s. Each answer now waits in its own principal's lane, and that one takes under 50 ms.
+Turns by kind and then by principal, in one `share.Queue`, did as much, but the lanes had been built meanwhile.

@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// A lane has one principal's fan-outs of news. One that is for several principals goes in its first client's.
+// A lane has one principal's fan-outs of news. An invalidation that is for several principals goes in its first client's.
 type lane struct {
 	clients   int // that are connected
 	turns     fanoutTurns

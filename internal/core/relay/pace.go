@@ -76,6 +76,27 @@ func (q *fanoutQueue) startNews(n int, to func(i int) *client, send func(i int))
 	q.notePrompt(l)
 }
 
+// startAnswers is startNews for a batch of answers. Those that must wait do so each in its own lane,
+// or one principal's watcher would wait behind all the answers of another that shared its batch (P11).
+func (q *fanoutQueue) startAnswers(n int, laneOf func(i int) *lane, send func(i int)) {
+	most := firstFrames
+	if !q.window.hasRoom() {
+		most = 0
+	}
+	atOnce := q.admit(n, most)
+	for next := 0; next < n; {
+		l, f := laneOf(next), fanout{next: next, end: next + 1, send: send}
+		for f.end < n && laneOf(f.end) == l {
+			f.end++
+		}
+		l.wake(q.window.ticks)
+		q.sendInLane(l, f, max(atOnce-next, 0))
+		q.noteWaiting(l)
+		q.notePrompt(l)
+		next = f.end
+	}
+}
+
 // admit counts a new fan-out's frames, and returns how many go at once.
 func (q *fanoutQueue) admit(n, most int) int {
 	q.unsent += n
@@ -99,24 +120,27 @@ func (q *fanoutQueue) sendPart(turns *fanoutTurns, f fanout, most int) int {
 }
 
 // sendInLane is sendPart for frames that count in a lane's own window. Those of a fan-out that is never paced do not.
-func (q *fanoutQueue) sendInLane(l *lane, f fanout, most int) {
+func (q *fanoutQueue) sendInLane(l *lane, f fanout, most int) int {
 	outer := q.window.sending // an answer may start another fan-out
 	if f.end > fanoutPart {
 		q.window.sending = l
 	}
-	q.sendPart(&l.turns, f, most)
+	sent := q.sendPart(&l.turns, f, most)
 	q.window.sending = outer
+	return sent
 }
 
 func (q *fanoutQueue) sendCalls() int { return q.sendPart(&q.calls, takeFirst(&q.calls), fanoutPart) }
 
-// sendNews sends a part from the lane whose turn it is.
+// sendNews sends a part from the lane whose turn it is, and from the next if that has less.
 func (q *fanoutQueue) sendNews() {
 	q.sentParts++
-	l := takeFirst(&q.news)
-	l.isWaiting = false
-	q.sendFrom(l)
-	q.noteWaiting(l)
+	for left := fanoutPart; left > 0 && len(q.news) > 0; {
+		l := takeFirst(&q.news)
+		l.isWaiting = false
+		left -= q.sendFrom(l, left)
+		q.noteWaiting(l)
+	}
 }
 
 // sendPrompt sends a part that needs no room in the shared window.
@@ -126,7 +150,7 @@ func (q *fanoutQueue) sendPrompt() {
 	if !l.mayGoAlone() {
 		return
 	}
-	q.sendFrom(l)
+	q.sendFrom(l, fanoutPart)
 	if len(l.turns) == 0 {
 		l.isWaiting = false
 		q.news = slices.DeleteFunc(q.news, func(other *lane) bool { return other == l })
@@ -134,9 +158,12 @@ func (q *fanoutQueue) sendPrompt() {
 	q.notePrompt(l)
 }
 
-func (q *fanoutQueue) sendFrom(l *lane) {
+func (q *fanoutQueue) sendFrom(l *lane, most int) (sent int) {
 	l.wake(q.window.ticks)
-	q.sendInLane(l, takeFirst(&l.turns), fanoutPart)
+	for sent < most && len(l.turns) > 0 {
+		sent += q.sendInLane(l, takeFirst(&l.turns), most-sent)
+	}
+	return sent
 }
 
 func (q *fanoutQueue) noteWaiting(l *lane) {

@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -217,5 +219,60 @@ func TestManyFanoutsAtOnceShareOneWindow(t *testing.T) {
 	}
 	if len(f.heard) != firstFrames {
 		t.Errorf("%d were told at once, want %d", len(f.heard), firstFrames)
+	}
+}
+
+// P11. A watch of an old version is answered at once, so anybody who may read can have thousands of answers waiting.
+func TestOnePrincipalsAnswersHoldUpNeitherInvalidationsNorAnothersAnswer(t *testing.T) {
+	const cachers, readers, watches, perBatch = 1000, 8, 8000, 2 * fanoutPart
+	const watcher = cachers + readers + 1
+	f := newFleet(t, cachers)
+	f.open(watcher, "watcher")
+	for id := range ClientID(readers) {
+		f.open(cachers+1+id, "reader")
+		f.send(cachers+1+id, &pb.ClientFrame{Receipt: true}) // its last
+	}
+	watch := func(id ClientID, name int) {
+		f.ask(id, &pb.Request{Read: &pb.Read{Name: fmt.Sprint("/", name), Interest: 6, Known: 1, Wait: true}})
+		f.say(&pb.Downlink{Bulk: true, Taken: 1})
+	}
+	for i := range watches {
+		watch(cachers+1+ClientID(i%readers), i)
+	}
+	watch(watcher, 0)
+	f.wait(10 * time.Millisecond)
+	if len(f.calls) != watches+1 {
+		t.Fatalf("the master has %d calls", len(f.calls))
+	}
+	for calls := range slices.Chunk(f.calls[1:], perBatch) {
+		replies := &pb.Replies{Reply: fileAt(10, 11)}
+		for _, call := range calls {
+			replies.Clients = append(replies.Clients, call.Client)
+			replies.Ids = append(replies.Ids, call.Request.Id)
+		}
+		f.say(&pb.Downlink{Bulk: true, Replies: []*pb.Replies{replies}})
+	}
+	told := ClientID(0)
+	waitFor := func(id ClientID) time.Duration {
+		began := f.time
+		for step := 1; len(f.heard[id]) == 0; step++ {
+			if f.time = f.time.Add(time.Millisecond); step%10 == 0 {
+				f.Tick(f.time)
+			}
+			for ; told < cachers && len(f.heard[told+1]) > 0; told++ {
+				f.acknowledge(told+1, 1)
+			}
+			for f.FanningOut() {
+				f.FanOut(f.time)
+			}
+		}
+		return f.time.Sub(began)
+	}
+	if took := waitFor(watcher); took > 50*time.Millisecond {
+		t.Errorf("the other principal's watcher was answered after %v", took)
+	}
+	f.invalidate(1, "/f")
+	if took := waitFor(cachers); took > 200*time.Millisecond {
+		t.Errorf("the last cacher was told after %v", took)
 	}
 }
