@@ -93,7 +93,7 @@ What is left is a client that changes its connection while its lease has lapsed,
 **Wrong guesses.** The first test of a stopped clock passed with the reckoning broken, because the client's old connection was still told of the change. Three mutants showed that.
 
 **The simulator.** In 4,000 seeds, 1,551 kept a lapsed cache through a failover, and none had a stale cache. One failed the check that a dead holder expires through frequent handovers.
-A handover there took 309 ms, which is over half of that session's lease and so rightly earns it a grace period. The check does not allow for that.
+A handover there took 309 ms, which is over half of that session's lease and so rightly earns it a grace period. The check now allows one in just that case.
 Of four mutants that it was given 500 seeds for, it caught the two that ignore the horizon or name too many epochs. It missed a horizon that is a lease too late, and a reckoning that is ignored. Directed tests catch all.
 
 ## What the models showed

@@ -58,6 +58,7 @@ type ledger struct {
 	ownLeases   map[uint64]time.Duration // by token, for the sessions that chose one
 	ownGraces   map[uint64]time.Duration // likewise
 	contacts    map[uint64]*lastContact  // by token
+	handovers   handoverGaps
 	opens       openHistory
 	sequencers  []*pb.Sequencer // all that clients were given
 }
@@ -87,8 +88,9 @@ func newLedger(w *world) *ledger {
 		large: map[request]*largeChange{}, needRoom: map[request]bool{}, barredThrough: map[uint64]uint64{},
 		endBegan: map[uint64]uint64{}, openedAt: map[uint64]time.Duration{},
 		ownLeases: map[uint64]time.Duration{}, contacts: map[uint64]*lastContact{}, ownGraces: map[uint64]time.Duration{},
-		zk:    zkLedger{writes: map[string]*zkWrite{}, sessions: map[uint64]*zkSession{}},
-		opens: openHistory{senders: map[uint64][]uint64{}, openers: map[uint64][]uint64{}, proxies: map[uint64]*proxyHistory{}},
+		zk:        zkLedger{writes: map[string]*zkWrite{}, sessions: map[uint64]*zkSession{}},
+		handovers: handoverGaps{epochs: map[uint64]uint64{}},
+		opens:     openHistory{senders: map[uint64][]uint64{}, openers: map[uint64][]uint64{}, proxies: map[uint64]*proxyHistory{}},
 	}
 	l.publish(0)
 	return l

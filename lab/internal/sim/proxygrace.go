@@ -53,6 +53,7 @@ func (l *ledger) observeUplink(r *replica, proxy uint64, up *pb.Uplink) {
 	}
 	if up.Echo {
 		l.observeEcho(at, up)
+		l.handovers.observe(up)
 		if !r.hostsProxy(up.ProxyId) {
 			r.outsideEchoAt = at
 			l.revealStops(at, clock.Instant(up.ReportSentAt))
@@ -69,6 +70,19 @@ func (l *ledger) observeEcho(at time.Duration, up *pb.Uplink) {
 			}
 		}
 	}
+}
+
+// handoverGaps has how long proxies have gone, by their own clocks, from their last answer to one master until their first to the next.
+type handoverGaps struct {
+	epochs  map[uint64]uint64 // by proxy, of its last answer
+	longest time.Duration
+}
+
+func (g *handoverGaps) observe(echo *pb.Uplink) {
+	if last, ok := g.epochs[echo.ProxyId]; ok && last != echo.Epoch {
+		g.longest = max(g.longest, time.Duration(echo.EchoedAt-echo.LastEchoedAt))
+	}
+	g.epochs[echo.ProxyId] = echo.Epoch
 }
 
 // replaceContact takes a KeepAlive. It forgets the earlier contacts that outlasted their leases, and so have earned nothing.
@@ -193,7 +207,7 @@ func (w *world) handOverUntil(every time.Duration, over func() bool) {
 }
 
 // checkDeadHolder ends a sheltered run, whose grace period is much longer than its leases. Behind
-// a healthy proxy a client that dies must lose its session within about a lease, through any handovers.
+// a healthy proxy a client that dies must lose its session within about a lease, through any handovers that each take under half of it.
 func (rc *recoveryCheck) checkDeadHolder() {
 	const every = 500 * ms
 	t := rc.world.settings.timing
@@ -202,12 +216,19 @@ func (rc *recoveryCheck) checkDeadHolder() {
 	c := rc.world.someClient()
 	token, lease := c.token(), c.session.Granted()
 	c.exit(rc.chance(0.5))
-	// The first handover may start the lease again, and time stands still while each one lasts.
-	limit := 2*(lease+every) + 500*ms
-	for deadline := rc.now + limit; rc.world.ledger.model.isOpen(token); rc.pass(recoveryPoll) {
-		if rc.now > deadline {
+	gaps, diedAt := &rc.world.ledger.handovers, rc.now
+	gaps.longest = 0
+	var grace time.Duration
+	for ; rc.world.ledger.model.isOpen(token); rc.pass(recoveryPoll) {
+		if gaps.longest > lease/2 {
+			grace = t.grace // its proxy was out of reach for so long that a live client might not have been renewed (P6)
+		}
+		// The first handover may start the lease again, and time stands still while each one lasts.
+		if limit := 2*(lease+grace+every) + 500*ms; rc.now > diedAt+limit {
 			rc.fail("handover", "%s had a lease of %v, and its session is still open %v after it died", c.name, lease, limit)
 		}
 	}
-	rc.reach(ExpiredThroughHandovers)
+	if grace == 0 {
+		rc.reach(ExpiredThroughHandovers)
+	}
 }
