@@ -41,6 +41,8 @@ var horizonMutants = []mutant{
 		edit("C6-previousUnsalted", "earlier^salt", "earlier")},
 	{"C6", "the master ignores the reckoning", stoppedMaster,
 		skip("C6-hearReckoning")},
+	{"C6", "the entry that an acknowledgement frees is stamped without the lead", stoppedMaster,
+		edit("C6-lateLead", "(now)", "(now) - int64(b.termClock.lead)")},
 	{"C6", "an acknowledgement with no reckoning ends no horizon", stoppedMaster,
 		edit("C6-oldAckTrusted", "cacheLease", "0 * cacheLease")},
 	{"C6", "a proxy's reckoning stands still with the master's clock", stoppedMaster,
