@@ -204,9 +204,9 @@ func (m *Master) gather() {
 	m.serveReferred()
 }
 
-// runShardsIfLight spares their work the wait for a thread, if there is little of it.
+// runShardsIfLight spares their work the wait for a thread, if there is little of it. A backlog is for Collect, which takes a part in each turn (P11).
 func (m *Master) runShardsIfLight() {
-	if m.takesShardsSteps() && !m.workers.ranAside {
+	if m.takesShardsSteps() && !m.workers.ranAside && !m.workers.isBehind {
 		m.runShards(math.MaxInt)
 	}
 }

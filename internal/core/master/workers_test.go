@@ -2,6 +2,7 @@ package master_test
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -316,5 +317,30 @@ func TestShardServesNoProxyThatTheRosterHasDropped(t *testing.T) {
 	r.keepAlive(a)
 	if short, long := r.renewals(); short+len(long) > 0 {
 		t.Error("a session was renewed before the log had a roster with its proxy")
+	}
+}
+
+// P11: a replica whose coordinator does not come round for an election timeout falls silent.
+func TestBacklogDoesNotProlongATurn(t *testing.T) {
+	const batches, perBatch = 200, 100
+	for _, count := range []int{1, 2} { // a machine with two cores has one shard, and no thread for it
+		r := newRig(t, version.Floor)
+		r.shards = master.Shards{Count: count, LightLoad: math.MaxInt, Runner: &r.runner}
+		r.takeOver()
+		sess := r.sessions("p", 1)[0]
+		for range batches {
+			for range perBatch {
+				r.send(sess, &pb.Request{Read: &pb.Read{Name: "/f"}})
+			}
+			r.master.Deliver(r.now, link, master.Screen(&pb.Uplink{Epoch: r.master.Epoch(), Calls: r.unsent, Reads: true}))
+			r.unsent = nil
+		}
+		more := r.master.Collect(r.now)
+		r.master.Tick(r.now)
+		r.flush(func(_ master.LinkID, d *pb.Downlink) { r.hear(d) })
+		if answered := batches*perBatch - r.open; answered > 1000 || !more {
+			t.Errorf("with %d shards, one turn answered %d reads, and left more: %v", count, answered, more)
+		}
+		r.finish()
 	}
 }
