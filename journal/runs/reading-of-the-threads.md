@@ -6,12 +6,11 @@
 
 | | how it was shown | now |
 |---|---|---|
-| One principal's watchers' answers held up other principals' answers, and every large invalidation. | In a simulated relay 8,000 watches of old versions cost both 2.5 s. | under 70 ms: [turns by kind and principal](../fanout-window.md#turns-by-kind-and-principal) |
+| One principal's watchers' answers held up other principals' answers, and every large invalidation. | In a simulated relay 8,000 watches of old versions cost both 2.5 s. With lanes, which came meanwhile, the answer still took 1.8 s. | [answers in their own lanes](../fanout-window.md#answers-in-their-own-lanes) |
 | A master with one shard, as on two cores, did all of a backlog in one turn. `Collect` stopped at its bound, and `Tick` then did the rest. A loop that is away for an election timeout silences its replica. | One turn answered 20,000 reads. The tests of the loop's turns had gone with the turns, and none held the bound. | `TestBacklogDoesNotProlongATurn` |
 | A dead holder outlasted the simulator's limit, after a handover of 309 ms and with a lease of 600 ms. | Seed 1497, rebuilt as it was then. | The check was wrong. P6 owes a grace period to a session whose proxy was out of reach, and half of the least real lease is the manual's 1.5 s. It allows one in just that case, and the seed passes. |
 
-Principals still share one window at a proxy. Enough connections that withhold their receipts can keep it at the least rate; that was not measured.
-Nor is the memory of answers that wait for their turn charged to anybody. They are bounded by their calls.
+The memory of answers that wait for their turn is charged to nobody. They are bounded by their calls.
 
 ## Races
 
@@ -20,7 +19,7 @@ The program was built with `-race`, with the patches of `TestTortureAsIfLarge` f
 | run | checked | races, violations |
 |---|---|---|
 | `torture --rules`, seeds 2 and 4, 50 s each, before those two fixes | 79 faults, 69,542 operations | 0, 0 |
-| `region-publish` at 0.001, with eight publishes, a pause and a kill, after them | 131,543 operations | 0, 0 |
+| `region-publish` at 0.001, with eight publishes, a pause and a kill, before the lanes | 131,543 operations | 0, 0 |
 | a control: `torture` for 3 s, with no lock in `termClock.read` | | found by three replicas |
 
 A server's report of a race does not fail a run. Set `GORACE=log_path=FILE`, and look for the files. No operator's questions were put in these runs.
