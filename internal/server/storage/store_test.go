@@ -107,8 +107,9 @@ func TestStoreSurvivesPowerCutAtEverySync(t *testing.T) {
 	var durable atomic.Uint64
 	disk.cutPowerAtEverySync(func(left *vfs.MemFS) { promised[left] = durable.Load() })
 	for index := uint64(0); index < 60; index += 10 {
-		check(saveRange(s, index, index+10))
-		check(s.Sync())
+		if err := errors.Join(saveRange(s, index, index+10), s.Sync()); err != nil {
+			t.Fatal(err)
+		}
 		durable.Store(s.Durable())
 		if s.Durable() != index+10 {
 			t.Fatalf("durable %d after syncing %d", s.Durable(), index+10)
@@ -117,8 +118,8 @@ func TestStoreSurvivesPowerCutAtEverySync(t *testing.T) {
 	check(s.Close())
 	promised[afterPowerCut(disk.mem)] = 60
 	for left, index := range promised {
-		if got := must(loadStore(t, left, 0)); got < index {
-			t.Fatalf("recovered index %d, though %d was durable", got, index)
+		if got, err := loadStore(t, left, 0); err != nil || got < index {
+			t.Fatalf("recovered index %d (%v), though %d was durable", got, err, index)
 		}
 	}
 }
