@@ -111,7 +111,10 @@ The drivers kept up only in the first row. During one of the others we found tha
 
 At rate 8 the coordinator was 0.9 busy, and is now 0.5 to 0.6. But the waits are no shorter, and may be longer where cores are short: a change passes through more threads.
 Against that guess, a build that kept the shards' work on the coordinator gave 3,424 ms, and the commit before shards admitted gave 4,670.
-In both of the newer program's runs at rate 8, some watcher had yet to see a change when the run ended, with its driver 17 to 20 s late. That is not traced.
+In both of the newer program's runs at rate 8, some watcher had yet to see a change when the run ended, with its driver 17 to 20 s late.
+An independent trace found a fault in the lab's `watch_ms` that gives this, and no lost change. A session that a late driver churns out just after the run's end counts as a live watcher that never saw the change.
+With four times the churn at scale 0.012, one of four runs showed it with each program. In the newer one's, the session had left 43 ms after the end, and 0.6 s after the write was acknowledged.
+In ten overloaded runs of the newer program, three of them with a fault of the master, every watcher that stayed was told the latest. The two first runs' histories were not looked at. The figure is not mended.
 
 ## What is left
 
