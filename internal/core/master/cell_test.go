@@ -270,6 +270,7 @@ func (c *cell) settle() {
 			busy = c.runClient(cl) || busy
 		}
 		busy = busy || c.relay.FanningOut()
+		c.relay.FanOut(c.now)
 		c.relay.Tick(c.now)
 		c.relay.Flush()
 		busy = c.runMaster() || busy
