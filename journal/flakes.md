@@ -238,3 +238,9 @@ By reading, that happens if four are still in memory, since the gateway fetches 
 
 Once, its first replica logged a caller in the clear, every second. A listener on each block of ports that a test had released showed who could do that:
 the tests of terminals killed only their shell, and left `bastion lock` dialling a cell that had gone. They now kill its process group. That these were the callers is inferred.
+
+## The public packages, two at a time
+
+`TestABarrierCountsNobodyWhoHasGone` once lost an idle session with a lease of 3 s, under the race detector, while three public packages ran. It passed in the next two runs of its package.
+We take it for starvation, and did not prove that. As 23 cells start in one process, the race detector's shadow pages fault, and 40% of the process's time went on the kernel's flushing of TLBs.
+The package took 147 to 226 s of CPU before and after the master's stages alike. Those packages now run two at a time. No test's limits have changed.

@@ -84,3 +84,34 @@ Then both under `6e988ea3`'s lab, on the machine of the packed runs. Each row is
 | | 266, 203, 227, 224, **462, 445, 495, 433** | **206** | 24 |
 
 **In two runs of three, every publish from the fifth on took twice as long.** None of the prototype's nine runs did that. We did not find why.
+
+## The main job
+
+`tallowmere` at scale 1, three runs each in turn, both under the lab and client of `6527494d`. The machine was otherwise idle: 32 cores of an AMD EPYC (family 25), the slower kind. These are all the runs made. Times are in ms.
+
+| | `4cb00e58` | `6527494d` |
+|---|---|---|
+| violations, lost sessions, lost leaders, failed operations, unprovoked elections | all 0 | all 0 |
+| worst second | 248.7 (*), 90.5, 104.0 | 76.1, 75.2, 78.1 |
+| of reads | 23.6 (*), 4.8, 5.0 | 6.5, 5.0, 5.0 |
+| steady p99 | 80.5 (*), 12.7, 13.8 | 13.9, 12.5, 12.7 |
+| calm p99 | 12.7, 12.4, 12.4 | 13.2, 12.4, 12.8 |
+| write p50 | 5.13, 4.77, 5.05 | 4.87, 4.67, 4.70 |
+| longest gap | 75.9, 77.6, 82.7 | 71.2, 69.8, 77.5 |
+| worst second during the kill | 80.7, 78.1, 104.0 | 76.1, 75.2, 78.1 |
+| the pause | 75.2, 90.5, 71.8 | 70.1, 68.8, 71.5 |
+| the isolation | 81.1, 71.9, 77.4 | 71.5, 68.7, 78.0 |
+| servers' CPU, s | 646, 626, 635 | **718, 709, 712** |
+| replicas' | 377, 370, 372 | **446, 440, 444** |
+| proxies' (the difference) | 269, 256, 263 | 271, 268, 268 |
+| servers' memory, MiB | 14,935, 17,235, 16,048 | 9,333, 9,197, 8,904 |
+| replicas' | 11,699, 13,967, 12,825 | 7,147, 6,986, 6,701 |
+| sum of peaks, with the set-up | 23,454, 31,439, 31,952 | 10,335, 10,287, 10,116 |
+| caches lapsed, voided | all 0 | all 0 |
+| drivers' own delay at p99 (all kept up) | 3.8, 2.1, 2.2 | 2.7, 2.4, 2.5 |
+| the machine's wait for its host's CPUs, s | 116.3 (*), 6.3, 6.0 | 13.0, 5.9, 4.5 |
+
+(*) That run waited far longer for its host's CPUs, and its worst second came away from any fault. No gain is claimed from it.
+
+The worst second is better than the old program's best here, but no better than its 73 to 84 ms on [another day](../where-the-time-goes.md#the-main-job-on-one-machine-at-two-commits). Memory fell by 43%.
+**The replicas take 19% more CPU,** which is 14 s each, or about 37 µs for each change. The [history](../history.md)'s profile would explain half of that. No run has separated it from the smaller heaps and the new threads.

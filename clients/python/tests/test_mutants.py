@@ -57,7 +57,7 @@ MUTANTS = [
     ("C6", "renewal_after_a_lapse", "_core/session.py", "not leases.covers_cache(leases.now)", "False"),
     ("C6", "renewal_after_a_lapse", "_core/session.py", "covers_cache(leases.now)", "covers_cache(renewal.keep_alive)"),
     ("C6", "only_within_its_horizon", "_core/lease.py", "changed_at < self._horizon", "changed_at <= self._horizon"),
-    ("C6", "only_within_its_horizon", "_core/lease.py", " or ours.isdisjoint(horizon.earlier_epochs)", ""),
+    ("C6", "only_within_its_horizon", "_core/lease.py", "ours.isdisjoint(horizon.earlier_epochs)", "not horizon.earlier_epochs"),
     ("C6", "only_within_its_horizon", "_core/lease.py", "if horizon and in_time else", "if horizon else"),
     ("C6", "only_within_its_horizon", "_core/checksums.py", "renewal.epoch == 0 or ", ""),
     ("S4", "only_within_its_horizon", "_core/checksums.py", "horizon.checksum == of_horizon(renewal.epoch, horizon)", "True"),
