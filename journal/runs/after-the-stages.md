@@ -114,4 +114,4 @@ Then both under `6e988ea3`'s lab, on the machine of the packed runs. Each row is
 (*) That run waited far longer for its host's CPUs, and its worst second came away from any fault. No gain is claimed from it.
 
 The worst second is better than the old program's best here, but no better than its 73 to 84 ms on [another day](../where-the-time-goes.md#the-main-job-on-one-machine-at-two-commits). Memory fell by 43%.
-**The replicas take 19% more CPU,** which is 14 s each, or about 37 µs for each change. The [history](../history.md)'s profile would explain half of that. No run has separated it from the smaller heaps and the new threads.
+**The replicas take 19% more CPU,** which is 14 s each, or about 37 µs for each change. The [history](../history-and-undo.md)'s profile would explain half of that. No run has separated it from the smaller heaps and the new threads.
