@@ -167,16 +167,28 @@ func TestNothingIsGuessedAcrossWhatWasTrimmed(t *testing.T) {
 	value := func(i int) string { return strings.Repeat(fmt.Sprintf("%04d", i), 8<<10) }
 	good := c.do(write("/quiet/f", "good"), write("/busy/f", value(0)), write("/emptied/gone", value(0)))
 	c.do(write("/quiet/f", "bad"))
-	for i := range 100 {
-		c.do(write("/emptied/gone", value(i)))
+	isKept := func(path string) bool {
+		f, err := c.root.ReadAt(c.ctx, path, good)
+		if err != nil {
+			is(t, err, bastion.ErrMissed)
+		} else if f.Data != value(0) {
+			t.Fatalf("%s is given as %.40q", path, f.Data)
+		}
+		return err == nil
 	}
-	c.do(bastion.OpDelete("/emptied/gone"))
-	var last uint64
-	for i := 1; i <= 400; i++ {
-		last = c.do(write("/busy/f", value(i)), write(fmt.Sprint("/busy/", i%4), value(i)))
+	// Trimming runs in the background, and on a busy machine the oldest events may outlast one flood.
+	for isKept("/busy/f") || isKept("/emptied/gone") {
+		for i := range 100 {
+			c.do(write("/emptied/gone", value(i)))
+		}
+		c.do(bastion.OpDelete("/emptied/gone"))
+		var last uint64
+		for i := 1; i <= 400; i++ {
+			last = c.do(write("/busy/f", value(i)), write(fmt.Sprint("/busy/", i%4), value(i)))
+		}
+		c.do(write("/busy/f", "v"))
+		c.wantAt(c.root, "/busy/f", last, value(400))
 	}
-	c.do(write("/busy/f", "v"))
-	c.wantAt(c.root, "/busy/f", last, value(400))
 	c.refusesAt(c.root, "/busy/f", good, bastion.ErrMissed)
 	c.refusesAt(c.root, "/emptied/gone", good, bastion.ErrMissed)
 	for _, path := range []string{"/busy", "/emptied"} {
