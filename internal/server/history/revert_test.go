@@ -176,8 +176,8 @@ func TestNothingIsGuessedAcrossWhatWasTrimmed(t *testing.T) {
 		}
 		return err == nil
 	}
-	// Trimming runs in the background, and on a busy machine the oldest events may outlast one flood.
-	for isKept("/busy/f") || isKept("/emptied/gone") {
+	// A file of the history is rewritten only if that frees much of it, so an old event may outlast a flood.
+	for floods := 0; floods < 4 && (isKept("/busy/f") || isKept("/emptied/gone")); floods++ {
 		for i := range 100 {
 			c.do(write("/emptied/gone", value(i)))
 		}
