@@ -44,7 +44,7 @@ core-test:
 timed-test: GO_TEST += -skip '$(KNOWN_BUGS)'
 timed-test:
 	sync
-	$(GO_TEST) -p 2 $$(go list ./... | grep -vE '/(cmd|internal|clients)/')
+	$(GO_TEST) -p 3 $$(go list ./... | grep -vE '/(cmd|internal|clients)/')
 	$(GO_TEST) -exec '$(SPREAD) 2' ./internal/server/replica & replica=$$!; \
 	$(GO_TEST) -p 4 $$(go list ./clients/... ./cmd/... ./internal/server/storage ./internal/test/... ./internal/... | grep -vE '/internal/core/|/server/replica$$'); \
 	others=$$?; wait $$replica && exit $$others

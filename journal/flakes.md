@@ -239,8 +239,14 @@ By reading, that happens if four are still in memory, since the gateway fetches 
 Once, its first replica logged a caller in the clear, every second. A listener on each block of ports that a test had released showed who could do that:
 the tests of terminals killed only their shell, and left `bastion lock` dialling a cell that had gone. They now kill its process group. That these were the callers is inferred.
 
-## The public packages, two at a time
+## An idle session lost in `coord`'s tests
 
-`TestABarrierCountsNobodyWhoHasGone` once lost an idle session with a lease of 3 s, under the race detector, while three public packages ran. It passed in the next two runs of its package.
-We take it for starvation, and did not prove that. As 23 cells start in one process, the race detector's shadow pages fault, and 40% of the process's time went on the kernel's flushing of TLBs.
-The package took 147 to 226 s of CPU before and after the master's stages alike. Those packages now run two at a time. No test's limits have changed.
+`TestABarrierCountsNobodyWhoHasGone` once lost an idle session with a lease of 3 s, under the race detector, while three public packages ran. It passed in the next two runs of its package. **The cause is not known.**
+We guessed starvation: as 23 cells start in one process, 40% of its time goes on the kernel's flushing of TLBs, and the package takes 147 to 226 s of CPU, before and after the master's stages alike.
+But in one later run beside two other packages, a sleeping goroutine was never over 0.4 s late. So the packages still run three at a time.
+
+## A restarted follower that answered no `PUT` for 58 s
+
+`make serving-test` failed once at `6527494d`, in "the master is slow, a follower is dead, and a proxy is cut off", beside "a large session ends", which was that cell's twelfth episode.
+The dead follower was started again, proved itself at once, and logged nothing more. The probe that makes a `PUT` at its HTTP port, with tries of 2 s, had no success for 58 s, and was then served.
+No session was lost, not even that of the probe pinned to the same replica, and no answer was wrong. **It is not traced.** That episode alone, on a new cell, passed in each of seven tries. The probe does not record why its tries failed.

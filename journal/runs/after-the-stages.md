@@ -115,3 +115,30 @@ Then both under `6e988ea3`'s lab, on the machine of the packed runs. Each row is
 
 The worst second is better than the old program's best here, but no better than its 73 to 84 ms on [another day](../where-the-time-goes.md#the-main-job-on-one-machine-at-two-commits). Memory fell by 43%.
 **The replicas take 19% more CPU,** which is 14 s each, or about 37 µs for each change. The [history](../history-and-undo.md)'s profile would explain half of that. No run has separated it from the smaller heaps and the new threads.
+
+## `region` at 0.25 again, with the fan-out's lanes
+
+`4cb00e58` against `ad4bbdf3`, in turn, with sockets, on the same kind of machine. Six runs were begun. The first of the old program outlasted its limit on a very busy host, and the last of the new was stopped before its answers were checked. The drivers kept up in none.
+
+| | old, run 2 | old, run 3 | new, run 1 | new, run 2 |
+|---|---|---|---|---|
+| the machine's wait for its host's CPUs, s | 86 | 2 | **493** | 2 |
+| violations, lost sessions, lost leaders, failed operations, unprovoked elections | 0 | 0 | 0 | 0 |
+| worst second | 526 | 663 | 1,642 | 482 |
+| of reads | 558 | 484 | 2,517 | **1,183** |
+| steady p99 | 117 | 134 | 1,264 | **260** |
+| calm p99 | 72 | 80 | 531 | 83 |
+| write p50 | 17.5 | 16.8 | 139.1 | 19.4 |
+| seconds with a p99 over 50 ms, of the 60 not within 5 s after a fault begins | 53 | 52 | 60 | 57 |
+| longest gap | 69 | 88 | 150 | 77 |
+| `watch_ms` p99 | 260 | 361 | 1,394 | 299 |
+| servers' CPU, s | 993 | 1,043 | 1,012 | 1,103 |
+| replicas' | 405 | 455 | 459 | **530** |
+| proxies' | 588 | 588 | 554 | 573 |
+| servers' memory, MiB | 22,783 | 22,929 | 17,739 | 17,592 |
+| sum of peaks | 22,934 | 23,215 | 17,810 | 17,659 |
+| caches lapsed | 17,915 | 28,557 | 161,235 | 5,485 |
+| caches voided | 0 | 0 | 16 | 0 |
+| drivers' own delay at p99 | 26 | 29 | 1,233 | **213** |
+
+In the new program's one run on a quiet host, the steady p99 and the reads' worst second were twice the old one's, and the drivers were seven times later. That goes the same way as the runs of `f6dfc004`, and is not traced.
