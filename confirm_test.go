@@ -266,29 +266,31 @@ func wantRestoration(t *testing.T, old *pb.Welcome, given string, fault wire.Dia
 	}
 }
 
-// At an address that the old cell lists, a slower one looks just like a frozen server: see the next test.
 func TestASlowRestorationBeatsTheOldCell(t *testing.T) {
-	for _, identity := range []string{"", ourID + "@"} {
-		wantRestoration(t, serverOf("prod", 1, "a:1 b:1 c:1"), identity+"a:1,b:1,x:1", slowly(restoration(), 900*time.Millisecond))
-		for _, old := range cellsThatHaveLostX() {
-			wantRestoration(t, old, identity+"a:1,b:1,x:1", slowly(restoration(), 20*time.Millisecond))
+	for _, old := range append(cellsThatHaveLostX(), serverOf("prod", 1, "a:1 b:1 c:1")) {
+		for _, identity := range []string{"", ourID + "@"} {
+			wantRestoration(t, old, identity+"a:1,b:1,x:1", slowly(restoration(), 900*time.Millisecond))
 		}
 	}
 }
 
 func TestAServerThatTheCellHasLostHoldsUpNoClient(t *testing.T) {
-	for _, ours := range cellsThatHaveLostX() {
-		for _, fault := range []wire.Dialer{dropPackets, hang} {
-			var times []time.Duration
-			for range 40 { // a third begin at that server, and lose their turn there
-				_, took, _ := servers{"a:1": ours, "b:1": ours}.firstCell(t, ourID+"@a:1,b:1,x:1", fault)
-				times = append(times, took)
-			}
-			if slices.Min(times) > 25*time.Millisecond || slices.Max(times) > time.Second {
-				t.Errorf("beside %v, it took from %v to %v", ours, slices.Min(times), slices.Max(times))
-			}
+	check := func(ours *pb.Welcome, fault wire.Dialer) {
+		var times []time.Duration
+		for range 40 { // a third begin at that server, and lose their turn there
+			_, took, _ := servers{"a:1": ours, "b:1": ours}.firstCell(t, ourID+"@a:1,b:1,x:1", fault)
+			times = append(times, took)
+		}
+		if slices.Min(times) > 25*time.Millisecond || slices.Max(times) > time.Second {
+			t.Errorf("beside %v, it took from %v to %v", ours, slices.Min(times), slices.Max(times))
 		}
 	}
+	for _, ours := range cellsThatHaveLostX() {
+		check(ours, dropPackets)
+	}
+	frozen := cellsThatHaveLostX()[0]
+	frozen.ReachedReplicas = []string{"b:1", "x:1"}
+	check(frozen, hang)
 }
 
 func TestAFarRestorationBeatsTheOldCell(t *testing.T) {

@@ -50,6 +50,15 @@ The first version of that forgot the caller's own stalls, after which the restor
 **What it costs.** A restoration that is only at addresses which the old cell lists, and is cut off from it, is missed if it is some 25 ms slower. That was 0.1 s to connect and a second to answer, and `TestASlowRestorationBeatsTheOldCell` had to give those up for such addresses.
 A new caller greets every unlisted or lost address in its list, where it greeted nine. A client that has a session greets none. An unlisted address that is dark still costs a second.
 
+### A server that takes the connection has its whole turn
+
+25 ms made the choice a matter of chance again: one collection in the restoration was enough. The caller cannot tell a slow restoration from a frozen server, but the old cell can tell it what *it* finds there.
+A frozen member takes the cell's own calls and leaves them waiting. A restoration that matters is one that the old cell cannot reach, or it would have halted. So a replica's welcome now lists the members that it reaches, and only those are hurried once they have taken the connection.
+`TestASlowRestorationBeatsTheOldCell` has its 0.9 s back at every kind of address.
+
+Nobody calls proxies, so no such word can be had for them. **A frozen proxy that the cell has lost costs each new caller that lists it a second,** and so does a frozen replica of a cell that still runs `1c4515cb`. The tests of a lost server changed to say that.
+An address that takes no connection in 25 ms and twice the cell's time is still passed over. To wait for that would slow every caller beside every dead machine, and no finite wait would end the case.
+
 ## What went
 
 - `unrecorded.go` rebuilt the first state that `b30bd03c` would have made of a backup, to recognise that release's restorations by a hash. It read the backup twice more for each neighbour, and worked only beside the old directory.

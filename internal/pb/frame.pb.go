@@ -264,10 +264,13 @@ type Welcome struct {
 	FormerProxies []string `protobuf:"bytes,62,rep,name=former_proxies,json=formerProxies,proto3" json:"former_proxies,omitempty"`
 	// The addresses of the members that do not answer this server, and so may have passed to another cell.
 	SilentReplicas []string `protobuf:"bytes,63,rep,name=silent_replicas,json=silentReplicas,proto3" json:"silent_replicas,omitempty"`
-	Zone           string   `protobuf:"bytes,70,opt,name=zone,proto3" json:"zone,omitempty"`                               // this server's, if it names one
-	ProxyZones     []string `protobuf:"bytes,71,rep,name=proxy_zones,json=proxyZones,proto3" json:"proxy_zones,omitempty"` // the zone of each of proxies; empty if none of them names one
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The addresses of the members at which this replica's latest call was answered by that member, or was taken and left unanswered.
+	// It would hear of a restoration there as soon as the caller could.
+	ReachedReplicas []string `protobuf:"bytes,64,rep,name=reached_replicas,json=reachedReplicas,proto3" json:"reached_replicas,omitempty"`
+	Zone            string   `protobuf:"bytes,70,opt,name=zone,proto3" json:"zone,omitempty"`                               // this server's, if it names one
+	ProxyZones      []string `protobuf:"bytes,71,rep,name=proxy_zones,json=proxyZones,proto3" json:"proxy_zones,omitempty"` // the zone of each of proxies; empty if none of them names one
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Welcome) Reset() {
@@ -408,6 +411,13 @@ func (x *Welcome) GetFormerProxies() []string {
 func (x *Welcome) GetSilentReplicas() []string {
 	if x != nil {
 		return x.SilentReplicas
+	}
+	return nil
+}
+
+func (x *Welcome) GetReachedReplicas() []string {
+	if x != nil {
+		return x.ReachedReplicas
 	}
 	return nil
 }
@@ -1140,7 +1150,7 @@ const file_frame_proto_rawDesc = "" +
 	"\n" +
 	"\x06TUNNEL\x10\x05\x12\v\n" +
 	"\aHISTORY\x10\x06\x12\v\n" +
-	"\aEARLIER\x10\a\"\xbf\x04\n" +
+	"\aEARLIER\x10\a\"\xea\x04\n" +
 	"\aWelcome\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.bastion.v1.ErrorR\x05error\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12\x18\n" +
@@ -1158,7 +1168,8 @@ const file_frame_proto_rawDesc = "" +
 	"\tancestors\x18< \x03(\x06R\tancestors\x12!\n" +
 	"\flive_proxies\x18= \x03(\tR\vliveProxies\x12%\n" +
 	"\x0eformer_proxies\x18> \x03(\tR\rformerProxies\x12'\n" +
-	"\x0fsilent_replicas\x18? \x03(\tR\x0esilentReplicas\x12\x12\n" +
+	"\x0fsilent_replicas\x18? \x03(\tR\x0esilentReplicas\x12)\n" +
+	"\x10reached_replicas\x18@ \x03(\tR\x0freachedReplicas\x12\x12\n" +
 	"\x04zone\x18F \x01(\tR\x04zone\x12\x1f\n" +
 	"\vproxy_zones\x18G \x03(\tR\n" +
 	"proxyZones\"2\n" +

@@ -227,6 +227,17 @@ func (m *Welcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb2
 	}
+	if len(m.ReachedReplicas) > 0 {
+		for iNdEx := len(m.ReachedReplicas) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ReachedReplicas[iNdEx])
+			copy(dAtA[i:], m.ReachedReplicas[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ReachedReplicas[iNdEx])))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0x82
+		}
+	}
 	if len(m.SilentReplicas) > 0 {
 		for iNdEx := len(m.SilentReplicas) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.SilentReplicas[iNdEx])
@@ -1196,6 +1207,12 @@ func (m *Welcome) SizeVT() (n int) {
 	}
 	if len(m.SilentReplicas) > 0 {
 		for _, s := range m.SilentReplicas {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.ReachedReplicas) > 0 {
+		for _, s := range m.ReachedReplicas {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -2356,6 +2373,38 @@ func (m *Welcome) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.SilentReplicas = append(m.SilentReplicas, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 64:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReachedReplicas", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReachedReplicas = append(m.ReachedReplicas, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 70:
 			if wireType != 2 {

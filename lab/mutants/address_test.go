@@ -6,6 +6,7 @@ func init() {
 		{"identity", "an address that names its cell means any", meant, edit("identity-Matches", `i == ""`, "true")},
 		{"restoration", "a caller takes the first cell that answers", meant, edit("restoration-awaited", "== 0", ">= 0")},
 		{"restoration", "an address that the cell does not list has no whole turn", meant, edit("restoration-behind", "slices.Contains(listed, server)", "len(listed) > 0")},
+		{"restoration", "a listed address that has taken the connection has no whole turn", catcher{"..", "TestASlowRestorationBeatsTheOldCell"}, never("restoration-connected")},
 		{"restoration", "a caller takes a cell whose restoration has answered", meant, edit("restoration-replaced", "c.successorOf(id) != 0", "false")},
 		{"identity", "silence counts as agreement", meant, edit("identity-Means", "c.cfg.Certified", "true")},
 		{"identity", "a name means the first cell that has it", meant, edit("identity-Means-2", " && c.HasTriedAll()", "")},

@@ -172,6 +172,7 @@ class Run:
         w.live_proxies, w.addr, w.zone = proxies, address if address in zones else "", zones.get(address, "")
         w.former_proxies = [proxy for proxy in self.addresses("p*") if proxy in lost]
         w.silent_replicas = [replica for replica in self.addresses("r*") if replica in lost]
+        w.reached_replicas = self.addresses(*self.args("reached"))
         others = [proxy for proxy in self.rand.sample(proxies, len(proxies)) if proxy != address]
         near, far = [p for p in others if zones[p] == w.zone], [p for p in others if zones[p] != w.zone]
         w.proxies = near[:3] + far[:3] if "zones" in self.lines else near[:6]
@@ -217,7 +218,7 @@ class ScenariosTest(unittest.TestCase):
 
     def test_a_client_that_was_stalled_does_not_take_the_old_cell(self):
         """The restoration's answer may be waiting to be read."""
-        lines = ["given r[01]", "id", "when new", "lost r*", "fault r* hung after=1", "unserved 0.01"]
+        lines = ["given r[01]", "id", "when new", "lost r*", "reached r*", "fault r* hung after=1", "unserved 0.01"]
         run = Run({word: [args] for word, *args in map(str.split, lines)}, 0, 0)
         run.now = run.connector.deadline() + 100 * MILLISECOND
         run.until(run.now)

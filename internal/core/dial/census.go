@@ -41,17 +41,18 @@ type Config struct {
 // A Census records who has answered where. It is not safe for concurrent use.
 // All addresses in it are canonical. A server is an IP address and port, or a name that has yet to be resolved.
 type Census struct {
-	cfg      Config
-	given    []string
-	servers  []string               // that those stand for
-	resolved map[string][]string    // the servers of each name whose look-up has ended; none if it failed
-	answers  map[string]uint64      // the cell that last answered at each server, which stands while that is silent
-	tried    map[string]bool        // the servers that have had a round to answer in, since the last cell was found
-	behind   map[string]bool        // those that have been much slower than the rest, likewise
-	unjoined map[string]*pb.Welcome // by server, its latest answer as a replica that has joined no cell
-	cells    map[uint64]*cell
-	rounds   int
-	askedIn  map[string]int // the last round that greeted each server
+	cfg       Config
+	given     []string
+	servers   []string               // that those stand for
+	resolved  map[string][]string    // the servers of each name whose look-up has ended; none if it failed
+	answers   map[string]uint64      // the cell that last answered at each server, which stands while that is silent
+	tried     map[string]bool        // the servers that have had a round to answer in, since the last cell was found
+	behind    map[string]bool        // those that have been much slower than the rest, likewise
+	connected map[string]bool        // those that have taken a connection, and have yet to answer on it
+	unjoined  map[string]*pb.Welcome // by server, its latest answer as a replica that has joined no cell
+	cells     map[uint64]*cell
+	rounds    int
+	askedIn   map[string]int // the last round that greeted each server
 }
 
 // A cell is what its servers have said of it.
@@ -66,7 +67,8 @@ type cell struct {
 func NewCensus(cfg Config) *Census {
 	c := &Census{
 		cfg: cfg, given: make([]string, 0, len(cfg.Cell.Addrs)), resolved: map[string][]string{}, answers: map[string]uint64{},
-		tried: map[string]bool{}, behind: map[string]bool{}, unjoined: map[string]*pb.Welcome{}, cells: map[uint64]*cell{}, askedIn: map[string]int{},
+		tried: map[string]bool{}, behind: map[string]bool{}, connected: map[string]bool{},
+		unjoined: map[string]*pb.Welcome{}, cells: map[uint64]*cell{}, askedIn: map[string]int{},
 	}
 	for _, addr := range cfg.Cell.Addrs {
 		if addr = address.Canonical(addr); !slices.Contains(c.given, addr) {

@@ -201,7 +201,8 @@ func TestCallerThatWasStalledDoesNotTakeTheOldCell(t *testing.T) {
 	d := expect.That(New(Caller{Cell: pb.CellID(1) + "@a:1,b:1"}, 0)).OK(t)
 	first, _ := greetings(d, 0)
 	other := map[string]string{"a:1": "b:1", "b:1": "a:1"}[first[0].Addr]
-	d.Answered(0, first[0].Attempt, &pb.Welcome{Cell: "prod", CellId: 1, FormerProxies: []string{other}})
+	frozen := []string{other}
+	d.Answered(0, first[0].Attempt, &pb.Welcome{Cell: "prod", CellId: 1, Replicas: []*pb.Address{{Addr: other}}, SilentReplicas: frozen, ReachedReplicas: frozen})
 	greetings(d, 0)
 	now := d.Deadline().Add(stagger)
 	d.RanLate(stagger)

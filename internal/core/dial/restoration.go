@@ -2,8 +2,8 @@ package dial
 
 // An old cell that is cut off from its restoration goes on serving, and a list of addresses may lead to both. Which of them
 // answers first must not matter. So before a caller takes a cell, it greets every address that the cell does not hear, all at once.
-// An address that the cell does not list has a whole turn. One that it lists is most likely its own server that has failed,
-// as in any fault, so that need only keep up with the cell's others.
+// Each has a whole turn, except where an ordinary fault would then slow every new caller: an address that the cell lists and
+// that takes no connection, and a member's at which the cell too is left waiting. Those need only keep up with the cell's others.
 
 import (
 	"fmt"
@@ -54,14 +54,20 @@ func (c *Census) awaited(id uint64) []string {
 	if len(open) == 0 || !known.hasMaster() { // without one its lists may be of any age
 		return open
 	}
-	listed := c.listedBy(id)
+	listed, reached := c.listedBy(id), c.serversAt(known.welcome.ReachedReplicas...)
 	return slices.DeleteFunc(open, func(server string) bool {
+		if c.connected[server] && !slices.Contains(reached, server) { // mutant:restoration-connected
+			return false
+		}
 		return c.behind[server] && slices.Contains(listed, server) // mutant:restoration-behind
 	})
 }
 
 // FellBehind says that a server has been much slower than those that have answered.
 func (c *Census) FellBehind(server string) { c.behind[server] = true }
+
+// SetConnected says whether a server has taken a connection, on which its answer is awaited.
+func (c *Census) SetConnected(server string, isConnected bool) { c.connected[server] = isConnected }
 
 // doubtOfRestore says what to do if the addresses lead to a cell that has been replaced, and otherwise returns "".
 func (c *Census) doubtOfRestore() string {

@@ -298,6 +298,7 @@ func (r *run) withoutLost(w *pb.Welcome) *pb.Welcome {
 			w.SilentReplicas = append(w.SilentReplicas, addr)
 		}
 	}
+	w.ReachedReplicas = r.addrs(r.args("reached", "")...)
 	isFormer := func(addr string) bool { return slices.Contains(w.FormerProxies, addr) }
 	w.LiveProxies = slices.DeleteFunc(w.LiveProxies, isFormer)
 	w.Proxies = slices.DeleteFunc(w.Proxies, isFormer)

@@ -91,7 +91,9 @@ func (d *Dialer) timeTargets(now clock.Instant) {
 			continue
 		}
 		a := cmp.Or(e.attemptAt(server, greeting), e.attemptAt(server, connecting))
-		if a != nil && a.stage == greeting {
+		isConnected := a != nil && a.stage == greeting
+		d.census.SetConnected(server, isConnected)
+		if isConnected {
 			v.endsAt = max(v.endsAt, a.since.Add(turn+a.distance()))
 		}
 		if a == nil || v.hasMaster && e.isDue(now, a.since.Add(minPause+2*v.slowest+a.distance()+lagFactor*e.lag)) {

@@ -52,6 +52,7 @@ class Census:
         self._answers: dict[str, int] = {}  # the cell that last answered at each server, which stands while that is silent
         self._tried: set[str] = set()  # the servers that have had a round to answer in, since the last cell was found
         self._behind: set[str] = set()  # those that have been much slower than the rest, likewise
+        self._connected: set[str] = set()  # those that have taken a connection, and have yet to answer on it
         self._unjoined: dict[str, messages.Welcome] = {}  # by server, its latest answer as a replica that has joined no cell
         self._cells: dict[int, _Known] = {}
         self._rounds = 0
@@ -92,6 +93,13 @@ class Census:
     def fell_behind(self, server: str) -> None:
         """Note that a server has been much slower than those that have answered."""
         self._behind.add(server)
+
+    def set_connected(self, server: str, is_connected: bool) -> None:
+        """Note whether a server has taken a connection, on which its answer is awaited."""
+        if is_connected:
+            self._connected.add(server)
+        else:
+            self._connected.discard(server)
 
     # What it needs.
 
@@ -145,12 +153,15 @@ class Census:
         return self._is_majority(self._owned_by(cell_id))
 
     def _awaited(self, cell_id: int) -> list[str]:
-        """Return the given servers that must have their time before a cell is taken. Those that it has lost need only keep up with the rest."""
+        """Return the given servers that must have their time before a cell is taken. One that it has lost need only keep up with the rest,
+        unless it takes the connection and the cell cannot reach it.
+        """
         known = self._cells[cell_id]
         excused = set(self._servers_at(known.live_proxies()))
         if known.has_master():
             excused |= set(self._servers_at(known.members())).difference(self._servers_at(known.welcome.silent_replicas))
-            excused |= self._behind.intersection(self._servers_at(known.listed()))
+            strangers = self._connected.difference(self._servers_at(known.welcome.reached_replicas))
+            excused |= self._behind.intersection(self._servers_at(known.listed())) - strangers
         return [server for server in self._unheard() if server not in excused]
 
     def _replaces(self, later: int, earlier: int) -> bool:

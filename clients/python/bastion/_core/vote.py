@@ -64,6 +64,7 @@ class Vote:
             if e.in_stage(Stage.QUEUED, server):
                 continue
             a = next(iter(e.in_stage(Stage.GREETING, server) or e.in_stage(Stage.CONNECTING, server)), None)
+            self._census.set_connected(server, a is not None and a.stage is Stage.GREETING)
             if a and a.stage is Stage.GREETING:
                 self._ends_at = max(self._ends_at, a.since + TURN + a.distance())
             behind_at = a.since + MIN_PAUSE + 2 * self._slowest + a.distance() if a else now
