@@ -50,8 +50,23 @@ Of the first design, on a disk without a journal. A cell of one, on three busy c
 
 It ran on ext4 with and without a journal, XFS, btrfs, tmpfs and overlayfs, and as an unprivileged user. ZFS and macOS were not run.
 
+## A mount with no fsck
+
+We had only read that this can lose data. It can: 5 MiB were written and synced, and a copy of the image was mounted. The file read well, and every one of its blocks was in the kernel's list of free ones.
+`fsync` writes the inode and the data, and never the bitmaps.
+
+| option | |
+|---|---|
+| `syncfs` before any new block is relied on | It would end the case. But it waits for every other program's dirty pages, and a `sync` has taken 18 minutes on a shared machine. |
+| `fsync` of the device, which writes only such maps | It needs root. |
+| Read the superblock's mark of a clean unmount | So does that. |
+| **Compare the files' extents (`FIEMAP`) with the free ones (`GETFSMAP`) at each start** | Anybody may ask for both. It finds the danger itself, so a file system that happens to be sound needs no person. |
+
+On a disk of its own the replica is the only writer, so nothing is lost. Where another program writes first, nothing of Bastion's has run, and the checksums find a damaged disk.
+A freed inode is not looked for: the check has opened every file, and the kernel then fails a creation that would take one, as it did in that trial.
+
 ## What it still assumes
 
-- `fsck` runs after a power cut, as such a file system always needs. It mends the counts of links.
+- `fsck` mends the counts of links after a power cut.
 - A folder that cannot be renamed or linked stays as it is: a mount of its own, a symbolic link, an overlay's lower layer, a file system without links or `RENAME_EXCHANGE`.
 - By reading, a label that is replaced has its old inode freed before its folder is synced. Without a journal nothing orders those two writes.

@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -60,6 +61,43 @@ func TestLoadThroughPowerCuts(t *testing.T) {
 	}
 	if supply.losses == 0 {
 		t.Error("no cut lost a write that was not synced, so nothing has been shown")
+	}
+}
+
+func TestPowerCutsLeaveAFileSystemWithoutAJournalUntouchedUntilItIsChecked(t *testing.T) {
+	if *powerRounds == 0 {
+		t.Skip("this mounts file systems: run make power-test")
+	}
+	c := planCell(t, setup{lease: minuteLeases.lease, grace: minuteLeases.grace})
+	r := c.replicas[0]
+	d := newDisk(t, r.data, "-O", "^has_journal")
+	t.Cleanup(r.stop)
+	r.data = filepath.Join(d.dir, "data")
+	c.configure(r)
+	c.found()
+	l := startLoad(c)
+	l.advance()
+
+	// A shutdown would let the unmount write the map of blocks, so this goes on with a copy of what the device has.
+	reboot(r)
+	must(t, execute("cp", d.image, d.image+".cut"))
+	unmount := func() { eventually(t, d.dir+" is unmounted", func() bool { return unix.Unmount(d.dir, 0) == nil }) }
+	unmount()
+	must(t, os.Rename(d.image+".cut", d.image))
+	must(t, d.mount())
+	if err := execute(append([]string{"timeout", "20", program}, r.args...)...); err == nil || !strings.Contains(err.Error(), "e2fsck") {
+		t.Fatalf("a start on the unchecked file system gave %v", err)
+	}
+
+	unmount()
+	_ = execute("e2fsck", "-fy", d.image) // its status says that it has mended something
+	eventually(t, d.dir+" is mounted again", func() bool { return d.mount() == nil })
+	start(r)
+	c.settle()
+	l.advance()
+	l.finish()
+	if _, err := os.Stat(filepath.Join(r.data, "quarantine")); err == nil {
+		t.Error("it has set its data aside")
 	}
 }
 
@@ -112,13 +150,13 @@ type disk struct {
 }
 
 // newDisk skips the test if the machine will not mount it.
-func newDisk(t *testing.T, dir string) *disk {
+func newDisk(t *testing.T, dir string, mkfsFlags ...string) *disk {
 	d := &disk{t: t, image: dir + ".img", dir: dir}
 	if _, err := os.Stat("/sys/dev/block"); err != nil {
 		t.Skip("this machine does not show which file a loop device is in:", err)
 	}
 	must(t, os.Mkdir(dir, 0o700))
-	must(t, execute("mkfs.ext4", "-q", "-b", "4096", "-m", "0", d.image, "1G"))
+	must(t, execute(slices.Concat([]string{"mkfs.ext4", "-q", "-b", "4096", "-m", "0"}, mkfsFlags, []string{d.image, "1G"})...))
 	if err := d.mount(); err != nil {
 		t.Skip("this machine does not permit power cuts:", err)
 	}

@@ -108,6 +108,7 @@ var errUnformatted = errors.New("data directory is empty: format it first")
 // directory does open, so that it can be quarantined: OpenLog and OpenStore report the damage.
 func OpenDir(path string, id Identity, opts Options) (*Dir, error) {
 	opts = opts.withDefaults()
+	isReal := opts.FS == vfs.Default
 	opts.fullDisk = &fullDisk{}
 	opts.FS = withGradualRemoval(opts.FS, opts.fullDisk)
 	d := &Dir{root: folder{retryingFS{opts.FS, opts.fullDisk, always}, path}, id: id}
@@ -127,8 +128,14 @@ func OpenDir(path string, id Identity, opts Options) (*Dir, error) {
 		return nil, fmt.Errorf("%w: stop the process that has %s open, or choose another directory", ErrInUse, path)
 	}
 	d.lockFile, _ = os.Stat(d.root.join(lockName))
+	checkBlocks := func() error {
+		if !isReal {
+			return nil
+		}
+		return checkAllocation(path, opts.Logger)
+	}
 	// A process that was killed may have left renames that are visible but not durable.
-	if err := inOrder(d.inspect, d.root.settleNames, d.root.finishRenewals); err != nil {
+	if err := inOrder(checkBlocks, d.inspect, d.root.settleNames, d.root.finishRenewals); err != nil {
 		return nil, errors.Join(err, d.lock.Close())
 	}
 	return d, nil
