@@ -59,6 +59,7 @@ wheel() {
 }
 
 wheel
+clients/java/build.sh "$out"
 for platform; do
 	os=${platform%/*}
 	arch=${platform#*/}

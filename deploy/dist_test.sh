@@ -113,7 +113,7 @@ has_version contained
 export BASTION_CELL=127.0.0.9:7400
 replica=(--cell-name image --name r1 --members "r1=$BASTION_CELL" --data /var/lib/bastion/image)
 contained init "${replica[@]}"
-contained serve "${replica[@]}" >image.log 2>&1 &
+contained serve "${replica[@]}" --http 127.0.0.9:7410 >image.log 2>&1 &
 bastion put /greeting hello --timeout 1m
 
 step "So do the manifests for Kubernetes."
@@ -129,6 +129,18 @@ with bastion.connect(sys.argv[1]) as client:
 }
 PIP_TARGET=from-wheel pip install "bastion_client-$version-py3-none-any.whl"
 python_reads from-wheel
+
+step "So is the jar."
+cat >Greeting.java <<'END'
+class Greeting {
+  public static void main(String[] args) throws Exception {
+    try (var client = io.github.tallowmere.bastion.Client.builder(args[0]).connect()) {
+      System.out.print(client.read("/greeting").text());
+    }
+  }
+}
+END
+[[ $(java -cp "bastion-client-$version.jar" Greeting.java 127.0.0.9:7410) == hello ]]
 
 step "So are go install and pip install, from a git URL."
 wait $from_git

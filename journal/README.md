@@ -301,4 +301,5 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [zookeeper-pongs-in-order](zookeeper-pongs-in-order.md) | pings that wait their turn, what that costs a short timeout, and the lease of a client that is not read |
 | [zookeeper-watches-that-never-lie](zookeeper-watches-that-never-lie.md) | which watches ZooKeeper's ACL binds, a note that cannot be kept, and signed numbers |
 | [zookeeper-marks](zookeeper-marks.md) | ZooKeeper's port beside ZooKeeper and at full size; long names, and many ephemeral nodes |
+| [java](java.md) | a library with no dependency and no cache, and one rule for finding a server |
 | [releasing](releasing.md) | a version without tags, packages, `bastion roll`, Kubernetes and the role for backups |

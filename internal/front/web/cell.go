@@ -15,12 +15,18 @@ import (
 
 	"github.com/tallowmere/bastion/internal/address"
 	"github.com/tallowmere/bastion/internal/front/gateway"
+	"github.com/tallowmere/bastion/internal/front/gateway/api"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// cellHeader has a cell's name or id, as before the @ of an address.
-const cellHeader = "Bastion-Cell"
+const (
+	// cellHeader has a cell's name or id, as before the @ of an address.
+	cellHeader = "Bastion-Cell"
+	// cellIDHeader has the id of the cell that answers. An id in cellHeader also matches the cells
+	// restored from that one, so only this lets a caller keep to the cell of its session.
+	cellIDHeader = "Bastion-Cell-Id"
+)
 
 // A cellGuard passes on the requests that name this cell, or none.
 type cellGuard struct {
@@ -31,10 +37,16 @@ type cellGuard struct {
 }
 
 func (g *cellGuard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	for _, identity := range r.Header.Values(cellHeader) {
+	named := r.Header.Values(cellHeader)
+	for _, identity := range named {
 		if status, err := g.check(r.Context(), address.Identity(identity)); err != nil { // mutant:identity-cellGuard
 			refuseCell(w, r, status, err)
 			return
+		}
+	}
+	if len(named) > 0 || r.URL.Path == api.BastionOpenProcedure {
+		if id := g.welcome(r.Context()).GetCellId(); id != 0 {
+			w.Header().Set(cellIDHeader, pb.CellID(id))
 		}
 	}
 	g.next.ServeHTTP(w, r)

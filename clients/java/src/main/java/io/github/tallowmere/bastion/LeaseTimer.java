@@ -1,0 +1,78 @@
+package io.github.tallowmere.bastion;
+
+import io.github.tallowmere.bastion.Lease.State;
+import java.time.Duration;
+
+/** The rules of a session's lease (L2, L3). It is told the time, and its session guards it. */
+final class LeaseTimer {
+  /**
+   * A moment on both of a Clock's scales. A jump of the wall clock shortens the lease, but not the
+   * grace period, since the cell will say if it has ended the session.
+   */
+  record Moment(long now, long steady) {
+    static Moment read() {
+      return new Moment(Clock.SYSTEM.now(), Clock.SYSTEM.steady());
+    }
+  }
+
+  /** Renewals also find a server that hangs, which must take well under P10's 5 s however long the lease. */
+  private static final long MAX_RENEWAL_INTERVAL = Duration.ofSeconds(2).toNanos();
+
+  private State state = State.JEOPARDY;
+  private Duration granted;
+  private long interval;
+  private long renewAt;
+  private long safeUntil;
+  private long giveUpAt; // a steady time
+  private long serial;
+  private long lapses;
+
+  LeaseTimer(Moment sent, Json terms) {
+    take(sent, terms);
+  }
+
+  /** Takes the answer to a KeepAlive. A lapse counts even if nobody looked meanwhile. */
+  void renew(Moment now, Moment sent, Json terms) {
+    if (!at(now).state().isFinal()) {
+      take(sent, terms);
+    }
+  }
+
+  // We count from the send, since we cannot know how long the answer travelled.
+  private void take(Moment sent, Json terms) {
+    long safe = terms.duration("safe").toNanos();
+    granted = terms.duration("granted");
+    interval = Math.min(terms.duration("renew").toNanos(), MAX_RENEWAL_INTERVAL);
+    renewAt = sent.now() + interval;
+    safeUntil = Math.max(safeUntil, sent.now() + safe - safe / 10); // a time daemon may slow System.nanoTime by that much
+    giveUpAt = Math.max(giveUpAt, sent.steady() + terms.duration("giveUp").toNanos());
+    serial++;
+  }
+
+  Lease at(Moment now) {
+    if (now.steady() >= giveUpAt) {
+      become(State.EXPIRED);
+    } else {
+      become(now.now() < safeUntil ? State.SAFE : State.JEOPARDY);
+    }
+    var left = Duration.ofNanos(state == State.SAFE ? safeUntil - now.now() : 0);
+    return new Lease(state, left, granted, serial, lapses);
+  }
+
+  /** Changes the state, unless that is final. */
+  void become(State next) {
+    if (next != state && !state.isFinal()) {
+      lapses += state == State.SAFE ? 1 : 0;
+      state = next;
+      serial++;
+    }
+  }
+
+  long renewAt() {
+    return renewAt;
+  }
+
+  long interval() {
+    return interval;
+  }
+}

@@ -1,0 +1,141 @@
+package io.github.tallowmere.bastion;
+
+import static io.github.tallowmere.bastion.Expect.equal;
+import static io.github.tallowmere.bastion.Expect.fails;
+import static io.github.tallowmere.bastion.Expect.throwsA;
+
+import io.github.tallowmere.bastion.BastionException.Kind;
+import io.github.tallowmere.bastion.Lease.State;
+import io.github.tallowmere.bastion.LeaseTimer.Moment;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The tests that need no cell. The arguments are an empty directory, and sequencers that Go has made, in order. */
+final class RuleChecks {
+  private static final Json TERMS = Json.parse("{\"renew\": \"2s\", \"safe\": \"10s\", \"giveUp\": \"55s\", \"granted\": \"10.100s\"}");
+  private static final long SECOND = 1_000_000_000;
+
+  private final List<String> args;
+
+  private RuleChecks(List<String> args) {
+    this.args = args;
+  }
+
+  public static void main(String[] args) {
+    Expect.runAll(new RuleChecks(List.of(args)));
+  }
+
+  private static Moment at(long seconds) {
+    return new Moment(seconds * SECOND, seconds * SECOND);
+  }
+
+  void testLeaseCountsFromTheSendLessATenth() {
+    var timer = new LeaseTimer(at(0), TERMS);
+    timer.renew(at(8), at(2), TERMS);
+    equal(timer.at(at(8)).left(), Duration.ofSeconds(3));
+    equal(timer.at(at(11)).state(), State.JEOPARDY);
+    equal(timer.at(at(56)).state(), State.JEOPARDY);
+    equal(timer.at(at(57)).state(), State.EXPIRED);
+  }
+
+  void testLapseCountsThoughNobodyLooked() {
+    var timer = new LeaseTimer(at(0), TERMS);
+    equal(timer.at(at(1)).lapses(), 0L);
+    timer.renew(at(20), at(19), TERMS);
+    equal(timer.at(at(20)).state(), State.SAFE);
+    equal(timer.at(at(20)).lapses(), 1L);
+  }
+
+  void testLateRenewalRevivesNothing() {
+    var timer = new LeaseTimer(at(0), TERMS);
+    timer.renew(at(20), at(2), TERMS);
+    equal(timer.at(at(20)).state(), State.JEOPARDY);
+    timer.renew(at(60), at(59), TERMS);
+    equal(timer.at(at(60)).state(), State.EXPIRED);
+  }
+
+  void testSleepOfTheMachineEndsTheLeaseAndNotTheSession() {
+    var wall = new AtomicLong(1000 * SECOND);
+    var clock = new Clock(() -> 5, wall::get);
+    var timer = new LeaseTimer(at(0), TERMS);
+    wall.addAndGet(-500 * SECOND);
+    equal(clock.now(), 0L);
+    wall.addAndGet(100 * SECOND);
+    equal(timer.at(new Moment(clock.now(), clock.steady())).state(), State.JEOPARDY);
+  }
+
+  void testJson() {
+    String text = "a\"\\\n\u0001é\ud83d\ude00";
+    equal(Json.parse(new Json().with("x", List.of(text)).toString()).list("x", String.class), List.of(text));
+    equal(Json.parse(new Json().with("n", -1L).toString()).unsigned("n"), -1L);
+    equal(Json.parse(new Json().with("d", Duration.ofMillis(1005)).toString()).duration("d"), Duration.ofMillis(1005));
+    for (String bad : List.of("", " ", "{", "{\"a\":}", "{\"a\":\"b", "{} x", " \nerror 503: {}", "[]", "{\"a\":\"\\x\"}", "{\"a\":" + "[".repeat(9999))) {
+      throwsA(IllegalArgumentException.class, () -> Json.parse(bad));
+    }
+  }
+
+  void testSequencersAreGos() {
+    Sequencer last = null;
+    for (String text : args.subList(1, args.size())) {
+      var s = Sequencer.parse(text);
+      equal(s.toString(), text);
+      equal(last == null || last.compareTo(s) < 0, true);
+      fails(Kind.INVALID, () -> Sequencer.parse(text.replaceFirst("exclusive", "shared")));
+      fails(Kind.INVALID, () -> Sequencer.parse(text + "0"));
+      last = s;
+    }
+    equal(last.number(), -1L);
+  }
+
+  private static Sequencer grant(String mode, long number, long tag) {
+    String text = String.format("/l:%s:%d:%016x", mode, number, tag);
+    return Sequencer.parse(String.format("%s%08x", text, Sequencer.checksum(text)));
+  }
+
+  void testSuccessorWaitsForTheRequestThatItOvertakes() throws Exception {
+    try (var fence = Fence.durable("/l", Path.of(args.get(0), "waits"), null)) {
+      var first = fence.write(grant("exclusive", 1, 0));
+      var told = new CountDownLatch(1);
+      first.onOvertaken(told::countDown);
+      var second = Threads.start(() -> fence.write(grant("exclusive", 2, 0)));
+      told.await();
+      throwsA(TimeoutException.class, () -> second.get(100, TimeUnit.MILLISECONDS));
+      fails(Kind.STALE, () -> fence.write(grant("exclusive", 1, 0)));
+      first.close();
+      equal(second.get().isOvertaken(), false);
+    }
+  }
+
+  void testMarksOutliveARestart() throws Exception {
+    var dir = Path.of(args.get(0), "absent", "marks");
+    try (var fence = Fence.durable("/l", dir, null)) {
+      fence.write(grant("exclusive", 5, 0)).close();
+      fence.read(grant("shared", 8, 0)).close();
+      throwsA(IOException.class, () -> Fence.durable("/l", dir, null));
+    }
+    throwsA(IOException.class, () -> Fence.durable("/other", dir, null));
+    try (var fence = Fence.durable("/l", dir, null)) {
+      fence.read(grant("shared", 7, 0)).close();
+      fails(Kind.STALE, () -> fence.read(grant("shared", 4, 0)));
+      fails(Kind.STALE, () -> fence.read(grant("shared", 8, 1)));
+      fails(Kind.STALE, () -> fence.write(grant("exclusive", 5, 0)));
+      fails(Kind.PERMISSION, () -> fence.write(grant("shared", 9, 0)));
+    }
+    Files.writeString(dir.resolve("marks"), Files.readString(dir.resolve("marks")).replace("\n5\n", "\n1\n"));
+    throwsA(IOException.class, () -> Fence.durable("/l", dir, null));
+  }
+
+  void testBadSettings() {
+    for (String cell : List.of("", "host", "@a:1", "a:1/x", "http://a:1", "a:99999")) {
+      fails(Kind.INVALID, () -> Client.builder(cell).connect());
+    }
+    fails(Kind.INVALID, () -> Client.builder("localhost:1").certs(Path.of(args.get(0), "none")).connect());
+  }
+}

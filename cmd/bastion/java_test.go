@@ -1,0 +1,186 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/election"
+	"github.com/tallowmere/bastion/group"
+	"github.com/tallowmere/bastion/internal/net/trust"
+	"github.com/tallowmere/bastion/internal/ops/devcell"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/test/expect"
+	"github.com/tallowmere/bastion/internal/version"
+)
+
+// A classPath has the Java library's jar, its tests and its example.
+type classPath string
+
+// buildJava builds the jar as 'make dist' does, which lints it too. Without a JDK the test is skipped, but in CI it fails.
+func buildJava(t *testing.T) classPath {
+	if exec.Command("javac", "--release", "17", "-version").Run() != nil {
+		const missing = "this needs a JDK of Java 17 or later; on Debian, install default-jdk-headless"
+		if os.Getenv("CI") == "true" {
+			t.Fatal(missing)
+		}
+		t.Skip(missing)
+	}
+	const root = "../../clients/java/"
+	dir := t.TempDir()
+	jar := filepath.Join(dir, "bastion-client-"+version.Number+".jar") // so the POM has the program's version
+	tests := must(filepath.Glob(root + "src/test/java/io/github/tallowmere/bastion/*.java"))
+	compile := []string{"javac", "-J-XX:TieredStopAtLevel=1", "-encoding", "UTF-8", "-Xlint:all", "-Werror", "-cp", jar, "-d", dir, root + "examples/Leader.java", root + "examples/Tour.java"}
+	for _, argv := range [][]string{{root + "build.sh", dir}, append(compile, tests...)} {
+		if out, err := exec.Command(argv[0], argv[1:]...).CombinedOutput(); err != nil {
+			t.Fatalf("%s: %v\n%s", argv[0], err, out)
+		}
+	}
+	return classPath(jar + ":" + dir)
+}
+
+func (p classPath) start(t *testing.T, certs, class string, args ...string) *process {
+	java := []string{"env", "BASTION_CERTS=" + certs, "java", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-cp", string(p), class}
+	return start(t, append(java, args...)...)
+}
+
+func TestJava(t *testing.T) {
+	t.Parallel()
+	java := buildJava(t)
+	for name, test := range map[string]func(*testing.T, classPath){
+		"rules":         testJavaRules,
+		"tour":          testJavaTour,
+		"calls":         testJavaCalls,
+		"frozen leader": testFrozenJavaLeader,
+		"lost servers":  testJavaLeaderOutlastsServers,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, java)
+		})
+	}
+}
+
+func testJavaRules(t *testing.T, java classPath) {
+	args := []string{t.TempDir()}
+	for _, s := range []*pb.Sequencer{
+		{Path: "/z", Number: 9, Tag: 1},
+		{Path: "/a:b c+%", Number: 10, Tag: math.MaxUint64},
+		{Path: "/é *~+:😀", Number: 1 << 63},
+		{Path: "/a", Number: math.MaxUint64},
+	} {
+		args = append(args, s.Text())
+	}
+	java.start(t, "", "io.github.tallowmere.bastion.RuleChecks", args...).wantExit(0)
+}
+
+func testJavaTour(t *testing.T, java classPath) {
+	tour := java.start(t, "", "Tour", startCell(t, "--session-lease=30s").httpAddresses())
+	expect.Equal(t, tour.wantExit(0), "safe\novertaken: false\n[10.0.0.7:9000] Optional.empty\n")
+}
+
+// httpAddresses returns those of every server.
+func (c *cell) httpAddresses() string {
+	var addrs []string
+	for _, p := range c.Processes {
+		addrs = append(addrs, p.HTTP)
+	}
+	return strings.Join(addrs, ",")
+}
+
+// dialAsAdmin opens a session whose lease outlasts any stall of a busy machine.
+func (c *cell) dialAsAdmin() (context.Context, *bastion.Client) {
+	ctx, cancel := context.WithTimeout(context.Background(), 2*timeout)
+	c.t.Cleanup(cancel)
+	opts := []bastion.Option{bastion.WithLease(timeout)}
+	if c.Certs != "" {
+		opts = append(opts, bastion.WithCredentials(must(bastion.LoadCredentials(c.Certs))))
+	}
+	client := must(bastion.Dial(ctx, c.Cell, opts...))
+	c.t.Cleanup(func() { closeSession(client) })
+	return ctx, client
+}
+
+func testJavaCalls(t *testing.T, java classPath) {
+	c, foreign := startCell(t, "--tls", "--proxies=1"), t.TempDir()
+	certs := filepath.Dir(c.Certs)
+	c.bastion("certs", "issue", "alice", "--dir", certs).wantExit(0)
+	c.bastion("certs", "init", "--dir", foreign, "--cell-name", "dev", "--members", "r1=127.0.0.1:1").wantExit(0)
+	expect.Is(t, os.Rename(filepath.Join(foreign, "admin"), filepath.Join(certs, "foreign")), nil)
+	var serials []byte
+	for _, p := range c.Processes {
+		shown := must(trust.ParseCertificates(string(must(os.ReadFile(filepath.Join(certs, p.Name, trust.CertificateFile))))))
+		serials = fmt.Appendf(serials, "%x stolen\n", shown[0].SerialNumber)
+	}
+	expect.Is(t, os.WriteFile(filepath.Join(certs, "every-server"), serials, 0o600), nil)
+	ctx, client := c.dialAsAdmin()
+	must(group.Join(ctx, client, "/mixed", "go:1"))
+	java.start(t, "", "io.github.tallowmere.bastion.CellChecks", c.httpAddresses(), certs).wantExit(0)
+}
+
+// awaitLeading returns the sequencer of the example's n'th run as leader.
+func awaitLeading(p *process, n int) bastion.Sequencer {
+	runs := func() []string { return strings.Split(p.stdout.String(), "leading with ") }
+	eventually(p.t, "Java leads", func() bool { return len(runs()) > n && strings.Contains(runs()[n], "\n") })
+	text, _, _ := strings.Cut(runs()[n], "\n")
+	return must(bastion.ParseSequencer(text))
+}
+
+func testFrozenJavaLeader(t *testing.T, java classPath) {
+	c := startCell(t, "--grace=30s")
+	ctx, client := c.dialAsAdmin()
+	leader := java.start(t, "", "Leader", c.httpAddresses(), "java:1")
+	first := awaitLeading(leader, 1)
+	leader.signal(syscall.SIGSTOP)
+	term := must(election.Campaign(ctx, client, "/scheduler"))
+	must(client.Write(ctx, "/schedule", []byte("go:1")))
+	runs := strings.Count(leader.stdout.String(), "leading")
+
+	leader.signal(syscall.SIGCONT)
+	eventually(t, "Java has stopped, and campaigns again", func() bool {
+		return strings.Count(leader.stdout.String(), "stopped") == runs && len(must(client.LockInfo(ctx, "/scheduler")).Waiters) == 1
+	})
+	expect.Equal(t, must(client.Read(ctx, "/schedule")).Data, "go:1")
+	expect.Is(t, term.Resign(ctx), nil)
+	second := awaitLeading(leader, runs+1)
+	if first.Number >= term.Sequencer().Number || term.Sequencer().Number >= second.Number {
+		t.Errorf("the sequencers were %v, %v and %v", first, term.Sequencer(), second)
+	}
+	expect.Equal(t, must(election.Current(ctx, client, "/scheduler")).Address, "java:1")
+}
+
+// Each replica hangs in turn, so both the master and the server that Java calls do. Then all hang, and Java must stop by its own clock.
+func testJavaLeaderOutlastsServers(t *testing.T, java classPath) {
+	c := startCell(t, "--tls", "--replicas=3", "--session-lease=8s", "--grace=45s")
+	ctx, client := c.dialAsAdmin()
+	leader := java.start(t, c.Certs, "Leader", c.httpAddresses(), "java:1")
+	sequencer := awaitLeading(leader, 1)
+	awaitWrite := func() {
+		before := must(client.Write(ctx, "/schedule", nil))
+		eventually(t, "Java writes", func() bool { return must(client.Fetch(ctx, "/schedule")).Generation > before })
+	}
+	signal := func(sig syscall.Signal, servers ...devcell.Process) {
+		for _, p := range servers {
+			kill(t, p.PID, sig)
+		}
+	}
+	defer signal(syscall.SIGCONT, c.Processes...)
+	for _, server := range c.Processes {
+		signal(syscall.SIGSTOP, server)
+		awaitWrite()
+		signal(syscall.SIGCONT, server)
+	}
+	runs := strings.Count(leader.stdout.String(), "leading")
+	signal(syscall.SIGSTOP, c.Processes...)
+	eventually(t, "Java stops", func() bool { return strings.Count(leader.stdout.String(), "stopped") == runs })
+	signal(syscall.SIGCONT, c.Processes...)
+	expect.Equal(t, awaitLeading(leader, runs+1), sequencer)
+	awaitWrite()
+}
