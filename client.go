@@ -133,6 +133,7 @@ func Dial(ctx context.Context, cell string, opts ...Option) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	connector.connected = wire.ErrandOf(ctx).Connected
 	return open(ctx, cell, o, connector)
 }
 

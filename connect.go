@@ -18,6 +18,7 @@ type connector struct {
 	past *pastSeen
 	// looksUpAhead is false if the dialer is the application's, and so has its own idea of names.
 	looksUpAhead bool
+	connected    func(addr string, welcome *pb.Welcome) // see wire.Errand
 }
 
 // newConnector completes the caller from the options.
@@ -37,7 +38,7 @@ func newConnector(caller dial.Caller, o options) (connector, error) {
 		}
 	}
 	d, err := dialer.New(caller, dialer.Transport{Dial: o.dial, LookUp: o.lookUp, Hello: hello, Observe: observe})
-	return connector{d, past, o.lookUp != nil}, err
+	return connector{Dialer: d, past: past, looksUpAhead: o.lookUp != nil}, err
 }
 
 // lookUpAhead begins to look up every name that may have to be dialled. See wire.LookUpAhead.
@@ -59,6 +60,9 @@ func (d *driver) stayConnected(ctx context.Context, k connector, giveUp func(err
 			return
 		}
 		k.Tell(k.lookUpAhead)
+		if k.connected != nil {
+			k.connected(conn.Addr, conn.Welcome)
+		}
 		d.useConnection(ctx, &link{connector: k, cell: conn.Welcome.Cell, cellID: conn.Welcome.CellId}, conn.Conn, conn.Welcome.TakesFragments)
 	}
 }

@@ -26,6 +26,7 @@ var errOutdated = errors.New("the server answered a hello that is out of date")
 type attempt struct {
 	dialer  *Dialer
 	id      dial.ID
+	addr    string
 	cancel  context.CancelFunc
 	isProbe bool
 
@@ -87,7 +88,7 @@ func (d *Dialer) do(action dial.Action) {
 		d.lookUp(d.ctx, action.Addr)
 	case dial.Connect:
 		ctx, cancel := context.WithTimeout(d.ctx, dial.LongestAttempt) // for a dialer that plans by its deadline
-		a := &attempt{dialer: d, id: action.Attempt, cancel: cancel, mayGreet: make(chan struct{}), hello: d.transport.Hello()}
+		a := &attempt{dialer: d, id: action.Attempt, addr: action.Addr, cancel: cancel, mayGreet: make(chan struct{}), hello: d.transport.Hello()}
 		d.attempts = append(d.attempts, a)
 		d.tasks.Go(func() { a.run(ctx, action.Addr) })
 	case dial.Probe:
@@ -109,7 +110,7 @@ func (d *Dialer) do(action dial.Action) {
 		a := d.take(i)
 		a.cancel()
 		d.dropNext()
-		d.next = Connection{wire.NewConn(a.conn, wire.ClientLimits), a.welcome}
+		d.next = Connection{wire.NewConn(a.conn, wire.ClientLimits), a.welcome, a.addr}
 		if d.present != nil {
 			d.present.Hangup() // what was unanswered is sent again, as after any break (P8)
 		}

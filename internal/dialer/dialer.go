@@ -39,6 +39,7 @@ type Greeting struct {
 type Connection struct {
 	*wire.Conn
 	Welcome *pb.Welcome
+	Addr    string // that was dialled
 }
 
 // A Dialer makes one connection after another. It hangs up the present one when it has found a better.

@@ -1,6 +1,10 @@
 package wire
 
-import "context"
+import (
+	"context"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
 
 // An Errand is what one of our own commands asks of the client library beyond its public options. It travels in the
 // context of bastion.Dial or bastion.FetchStatus.
@@ -11,6 +15,8 @@ type Errand struct {
 	OnlyID bool
 	// NeedsMaster makes FetchStatus choose a cell as Dial does, and never by the lists of one that has no master.
 	NeedsMaster bool
+	// Connected, unless it is nil, is told of each connection that the client begins to use, in this session or a later one.
+	Connected func(addr string, welcome *pb.Welcome)
 
 	// These describe the dialer that FetchStatus was given: how it resolves names, and whether it checks certificates.
 	LookUp    LookUp
