@@ -133,3 +133,25 @@ func TestReadsOfOldClientsLetABusyNameBeCachedAgain(t *testing.T) {
 		t.Error("the name was not busy")
 	}
 }
+
+// A change costs each watcher an invalidation and an answer, though one read brings the answer for all of them.
+func TestFanoutsWithinTheirBudgetMakeNoNameBusy(t *testing.T) {
+	const watchers, framesPerSecond = 1500, 19_000
+	c := newWatchedCell(t, watchers)
+	c.wideFrom = 1
+	c.depose()
+	c.elect(nil)
+	var stats master.Stats
+	c.master.RecordStatsIn(&stats)
+	c.advance(5 * time.Second)
+	for i := range 50 {
+		began := c.now
+		if revision := c.write("/f"); c.current(*revision) != watchers {
+			t.Fatalf("after change %d only %d watchers are current", i, c.current(*revision))
+		}
+		c.advance(2*watchers*time.Second/framesPerSecond - c.now.Sub(began))
+	}
+	if stats.BecameBusy != 0 {
+		t.Errorf("it became busy %d times", stats.BecameBusy)
+	}
+}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/flat"
+	"github.com/tallowmere/bastion/internal/core/master/shard"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -91,13 +92,14 @@ func (iv *invalidator) IsPending(name string) bool {
 	return w != nil
 }
 
-// noteAnswer takes the answer to a read that asked for leave to cache, on behalf of so many sessions.
+// noteAnswer takes the answer to a read that asked for leave to cache.
 // It reports whether the name is now due to be calmed.
-func (iv *invalidator) noteAnswer(now clock.Instant, name string, cacheable bool, readers int) (calms bool) {
-	if cacheable && readers > 1 { // they waited at their proxy, so wake did not count them
+func (iv *invalidator) noteAnswer(now clock.Instant, r *shard.Read, cacheable bool) (calms bool) {
+	readers := r.Readers()
+	if cacheable && readers > 1 && !r.Held { // they waited only at their proxy, so wake did not count them
 		iv.budget.spend(now, readers, iv.proxies())
 	}
-	w, stripe := iv.pending.lock(name)
+	w, stripe := iv.pending.lock(r.Name)
 	defer stripe.Unlock()
 	return w != nil && w.changes == 0 && w.history.noteAnswer(cacheable, readers)
 }

@@ -154,7 +154,7 @@ func (rd *reader) answer(now clock.Instant, sess *state.Session, r shard.Read, f
 	}
 	found := &f.Found
 	if r.Interest != 0 && f.IsPending {
-		if calms := rd.invalidator.noteAnswer(now, r.Name, f.Cacheable, r.Readers()); calms {
+		if calms := rd.invalidator.noteAnswer(now, &r, f.Cacheable); calms {
 			rd.results.calming = append(rd.results.calming, r.Name)
 		}
 	}
