@@ -3,7 +3,9 @@ package wire
 import (
 	"bytes"
 	"net"
+	"runtime"
 	"testing"
+	"weak"
 
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -38,6 +40,34 @@ func TestOutboxNeverBlocksAndKeepsOrder(t *testing.T) {
 		var a pb.Answer
 		if err := to.Receive(&a); err != nil || !bytes.Equal(a.Contents, contents(i)) {
 			t.Fatalf("frame %d is not as it was sent (%v)", i, err)
+		}
+	}
+}
+
+func TestIdleConnKeepsNoFrameThatItHasSent(t *testing.T) {
+	near, far := net.Pipe()
+	from, to := NewConn(near, ClientLimits), NewConn(far, ClientLimits)
+	defer from.Close()
+	defer to.Close()
+
+	var out Outbox
+	var sent []weak.Pointer[pb.Answer]
+	for i := range 6 {
+		a := &pb.Answer{Version: 1}
+		sent = append(sent, weak.Make(a))
+		out.Send(from, a, i%2 == 0)
+	}
+	out.Flush()
+	for range sent {
+		if err := to.Receive(new(pb.Answer)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	from.writer.Wait()
+	runtime.GC()
+	for i, a := range sent {
+		if a.Value() != nil {
+			t.Errorf("frame %d is still kept", i)
 		}
 	}
 }
