@@ -212,6 +212,39 @@ func TestAServerThatExitsIsReported(t *testing.T) {
 	}
 }
 
+// racers are servers that race, and would then go on.
+type racers struct {
+	counters
+	program string
+}
+
+func (r racers) Serve(Node, []Node) []string { return []string{r.program} }
+
+func TestAServerThatRacesIsReported(t *testing.T) {
+	const source = "package main\nimport \"time\"\nvar n int\nfunc main() { go func() { n++ }(); for { n++; time.Sleep(time.Millisecond) } }"
+	dir := t.TempDir()
+	file, program := filepath.Join(dir, "racer.go"), filepath.Join(dir, "racer")
+	if err := os.WriteFile(file, []byte(source), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if out, err := exec.Command("go", "build", "-race", "-o", program, file).CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	c, err := Start(Config{Commands: racers{program: program}, Dir: dir, Replicas: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Stop()
+	select {
+	case err := <-c.Failed():
+		if !strings.Contains(err.Error(), "DATA RACE") {
+			t.Errorf("the report lacks the race: %v", err)
+		}
+	case <-time.After(time.Minute):
+		t.Error("the race was not reported")
+	}
+}
+
 func TestIsolationRefusesTheMachinesOwnNetwork(t *testing.T) {
 	if err := start(t, Config{Replicas: 1}).Replicas[0].Isolate(); err == nil {
 		t.Error("it changed the machine's firewall")

@@ -53,6 +53,8 @@ func (s *Server) start() error {
 	defer log.Close()
 	cmd, p := Command(s.argv), &process{gone: make(chan struct{})}
 	cmd.Stdout, cmd.Stderr = log, log
+	// Servers are killed, so the exit status by which the race detector tells of a race would never be seen.
+	cmd.Env = append(os.Environ(), "GORACE="+os.Getenv("GORACE")+" halt_on_error=1")
 	if s.ownGroup {
 		cmd.SysProcAttr.Credential = &syscall.Credential{Uid: uint32(os.Geteuid()), Gid: groupOf(s.Addr.Addr()), NoSetGroups: true}
 	}
@@ -99,7 +101,7 @@ func (s *Server) reportExit(state *os.ProcessState) {
 	const excerpt = 4 << 10
 	log, _ := os.ReadFile(s.logFile()) // without it there is only less to say
 	from := max(0, len(log)-excerpt)
-	for _, crash := range []string{"\npanic: ", "\nfatal error: "} {
+	for _, crash := range []string{"\npanic: ", "\nfatal error: ", "\nWARNING: DATA RACE"} {
 		if i := bytes.LastIndex(log, []byte(crash)); i >= 0 {
 			from = i
 		}
