@@ -34,7 +34,7 @@ func (h *Handle) Path() string { return h.path }
 // Read is Client.Read for this instance.
 func (h *Handle) Read(ctx context.Context) (File, error) {
 	a, err := h.client.lookup(ctx, h.path, false)
-	if errors.Is(err, ErrNotFound) || err == nil && a.Stat.GetInstance() != h.instance {
+	if errors.Is(err, ErrNotFound) || err == nil && a.Node.Instance != h.instance {
 		return File{}, h.gone()
 	}
 	return file(h.path, a, h.orGone(ctx, err))

@@ -231,8 +231,8 @@ func show(a *session.Answer, err error) string {
 		return outcome(err)
 	case a.Err != nil:
 		return outcome(a.Err)
-	case a.Stat != nil:
-		return string(a.Contents)
+	case a.Children == nil:
+		return a.Node.Data
 	}
 	var names []string
 	for e := range a.Children.From("") {

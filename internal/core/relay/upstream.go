@@ -128,7 +128,7 @@ func (r *Relay) startCall(c *client, request *pb.Request) {
 	if request.Change.GetZk().GetAttach() {
 		c.awaitsRenewals = true
 	}
-	if request.Read != nil && r.now >= c.leaseUntil {
+	if request.Read.GetFirst() && r.now >= c.leaseUntil {
 		request.Read.First = false // the master would log it without asking if there is a session
 	}
 	r.uplink.noteCaller(r.now, c) // even if it is refused, or is for status

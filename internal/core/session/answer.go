@@ -5,17 +5,30 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// An Answer is what was read under a name. It never changes.
+// An Answer is what was read under a name. It never changes. It does not keep the message that it came in, which is twice its size.
 type Answer struct {
-	*pb.Answer
+	Version uint64 // zero if the name is absent
 	// Err is set if the name is absent, or a listing was asked of a file.
 	// These are answers too, and are cached like any other.
 	Err error
 	// Children is set if the name is the listing of a directory. It has them all, unless it was given to a Watch.
 	Children *Children
 
-	statOnly bool
-	Node     Node
+	NotDir    bool // a listing was asked of a file
+	Cacheable bool // the master gave leave with it
+	statOnly  bool
+	Node      Node
+}
+
+// AnswerOf returns what a message says of a name, but for its Err and Children.
+func AnswerOf(m *pb.Answer) *Answer {
+	return &Answer{Version: m.Version, NotDir: m.NotDir, Cacheable: m.Cacheable, Node: nodeOf(m)}
+}
+
+// size returns about the memory that it takes beyond entryOverhead.
+func (a *Answer) size() int {
+	n := &a.Node
+	return len(n.Data) + len(n.Writer) + len(n.ACL.Read) + len(n.ACL.Write) + len(n.ACL.Change) + a.Children.size()
 }
 
 func errSenseless(path string) error {
@@ -44,13 +57,17 @@ func (c *Call) answer(reply *pb.Reply, err error) (*Answer, error) {
 		return nil, err
 	}
 	r, known := c.request.Read, c.known
-	a := &Answer{Answer: reply.Answer, Children: c.children(), statOnly: r.StatOnly && c.listing == nil, Node: nodeOf(reply.Answer)}
 	path, _ := name.Parse(r.Name)
-	switch {
-	case a.Answer == nil || a.Unchanged && known == nil:
+	switch m := reply.Answer; {
+	case m == nil || m.Unchanged && known == nil:
 		return nil, errSenseless(path)
-	case a.Unchanged:
+	case m.Unchanged:
 		return known, nil
+	}
+	a := AnswerOf(reply.Answer)
+	a.Children = c.children()
+	a.statOnly = r.StatOnly && c.listing == nil
+	switch {
 	case a.Version == 0:
 		a.Err, a.statOnly = pb.Errorf(pb.Code_NOT_FOUND, "%s does not exist", path), false
 	case a.NotDir:

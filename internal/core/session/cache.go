@@ -10,7 +10,7 @@ import (
 
 const (
 	maxEntries    = 50_000 // well within the cell's limit on interest
-	entryOverhead = 256
+	entryOverhead = 320
 	// An entry that is out of date and unread for this long is dropped, so
 	// that writers stop waiting for a client that no longer cares.
 	staleFor     = 10 * time.Second
@@ -26,24 +26,24 @@ type entry struct {
 	// The entry's generation is its own count of invalidations plus the cache's. The answer is
 	// valid while that is still answerGeneration, as it was when the read was sent (C4).
 	invalidations, answerGeneration uint64
-	maybeChanged                    bool // there is word that the answer may be out of date, beyond a lapse
-	onProbation                     bool // a read made the entry, and it has had no hit (doorkeeper.go)
 
 	noticeUntil clock.Instant // the answer is invalid, but may be read until then (notice.go)
 
 	interest       uint64
-	index          int // in cache.all
-	unwatchedIndex int // in cache.unwatched, if it is there
 	size           int
+	index          int32 // in cache.all
+	unwatchedIndex int32 // in cache.unwatched, if it is there
+	maybeChanged   bool  // there is word that the answer may be out of date, beyond a lapse
+	onProbation    bool  // a read made the entry, and it has had no hit (doorkeeper.go)
 
 	// The rest belongs to the reader. The cache only asks whether the entry is idle.
-	interestSent bool          // a read has carried it
-	isRead       bool          // by the application, and not only by watches
-	pendingReads int           // calls and revalidations that have not finished
-	sharedRead   *Call         // the application's read that later ones wait for, if there is one
-	waiters      []*Call       // the reads that wait to see if its answer is kept
-	revalidation *revalidation // unless nil, it is queued for this
-	watchers     watchGroup
+	interestSent  bool          // a read has carried it
+	isRead        bool          // by the application, and not only by watches
+	hasSharedRead bool          // one of the application's is under way, for which later ones wait
+	pendingReads  int32         // calls and revalidations that have not finished
+	waiters       []*Call       // the reads that wait to see if its answer is kept
+	revalidation  *revalidation // unless nil, it is queued for this
+	watchers      watchGroup
 }
 
 // idle reports whether nothing needs the entry, so that it may be dropped.
@@ -97,7 +97,7 @@ func (c *cache) validAnswer(e *entry) *Answer {
 
 // add makes an entry, with no answer, for a name that has none.
 func (c *cache) add(name string, interest uint64) *entry {
-	e := &entry{name: name, interest: interest, index: len(c.all)}
+	e := &entry{name: name, interest: interest, index: int32(len(c.all))}
 	c.byName.add(e)
 	c.all = append(c.all, e)
 	c.addUnwatched(e)
@@ -106,7 +106,7 @@ func (c *cache) add(name string, interest uint64) *entry {
 }
 
 func (c *cache) addUnwatched(e *entry) {
-	e.unwatchedIndex = len(c.unwatched)
+	e.unwatchedIndex = int32(len(c.unwatched))
 	c.unwatched = append(c.unwatched, e)
 }
 
@@ -146,7 +146,7 @@ func (c *cache) store(e *entry, a *Answer, lastID uint64) {
 	e.noticeUntil = 0 // mutant:C12-store
 	if e.answer != a {
 		e.answer = a
-		c.resize(e, a.SizeVT()+a.Children.size())
+		c.resize(e, a.size())
 	}
 	c.evict(lastID)
 }

@@ -44,6 +44,13 @@ func (x *callIndex) remove(id uint64) {
 	delete(x.more, id)
 }
 
+// shrink lets go of the memory that a burst of calls has left, such as a session's first reads.
+func (x *callIndex) shrink() {
+	if x.more != nil && len(x.more) == 0 {
+		x.more = nil
+	}
+}
+
 // all yields the calls in any order.
 func (x *callIndex) all() iter.Seq[*Call] {
 	return func(yield func(*Call) bool) {

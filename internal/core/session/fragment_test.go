@@ -210,7 +210,7 @@ func (l *slowLink) read(files, size int) bool {
 	answered := 0
 	for i := range files {
 		l.s.Read(l.now, fmt.Sprint("/", i), false, func(a *Answer, err error) {
-			if err == nil && len(a.Contents) == size {
+			if err == nil && len(a.Node.Data) == size {
 				answered++
 			}
 		})

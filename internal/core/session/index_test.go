@@ -4,8 +4,6 @@ import (
 	"math/rand/v2"
 	"strconv"
 	"testing"
-
-	"github.com/tallowmere/bastion/internal/pb"
 )
 
 func TestCacheFindsAndCountsItsEntries(t *testing.T) {
@@ -23,7 +21,7 @@ func TestCacheFindsAndCountsItsEntries(t *testing.T) {
 				c.drop(e, 1)
 				delete(want, name)
 			case action < 80:
-				c.keep(e, &Answer{Answer: &pb.Answer{}}, c.generation(e), 1)
+				c.keep(e, &Answer{}, c.generation(e), 1)
 			case action < 99:
 				c.invalidate(e)
 			default:

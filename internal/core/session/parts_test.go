@@ -33,7 +33,7 @@ func TestCacheKeepsOnlyAnswersOfThePresentGeneration(t *testing.T) {
 		"all":       func(c *cache, _ *entry) { c.invalidateAll() },
 	} {
 		c := newCache(1<<20, rand.New(rand.NewPCG(1, 1)))
-		e, a := c.add("/f", 1), &Answer{Answer: &pb.Answer{Version: 1}}
+		e, a := c.add("/f", 1), &Answer{Version: 1}
 		before := c.generation(e)
 		invalidate(&c, e)
 		c.keep(e, a, before, 1)
@@ -94,7 +94,7 @@ func TestCallTableSendsNoQueuedCallWhileItCancelsAll(t *testing.T) {
 }
 
 func TestWatchGroupPollsLongOnlyIfAllHaveOneVersion(t *testing.T) {
-	v1, v2 := &Answer{Answer: &pb.Answer{Version: 1}}, &Answer{Answer: &pb.Answer{Version: 2}}
+	v1, v2 := &Answer{Version: 1}, &Answer{Version: 2}
 	for name, c := range map[string]struct {
 		second *Answer
 		agree  bool

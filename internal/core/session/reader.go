@@ -80,7 +80,7 @@ func (r *reader) read(name string, statOnly bool, done func(*Answer, error)) *Ca
 		c := r.join(e, &r.revalidations.add(e).reads, statOnly, done)
 		r.revalidate()
 		return c
-	case e.sharedRead != nil:
+	case e.hasSharedRead:
 		return r.join(e, &e.waiters, statOnly, done)
 	}
 	return r.startSharedRead(e, statOnly, done)
@@ -135,12 +135,12 @@ func (r *reader) newRead(e *entry, kind readKind, known *Answer, w *window, done
 
 // startSharedRead sends a read for which later reads of the entry will wait.
 func (r *reader) startSharedRead(e *entry, statOnly bool, done func(*Answer, error)) *Call {
-	e.sharedRead = r.newRead(e, readKind{statOnly: statOnly}, e.lastAnswer(statOnly), &r.calls.reads, func(a *Answer, err error) {
-		e.sharedRead = nil
+	e.hasSharedRead = true
+	return r.calls.submit(r.newRead(e, readKind{statOnly: statOnly}, e.lastAnswer(statOnly), &r.calls.reads, func(a *Answer, err error) {
+		e.hasSharedRead = false
 		done(a, err)
 		r.resumeWaiters(e)
-	})
-	return r.calls.submit(e.sharedRead)
+	}))
 }
 
 // join makes a read that is not sent, but waits among others.
@@ -176,7 +176,8 @@ func (r *reader) resume(e *entry, reads []*Call) {
 // finishFromCache gives a read that was never sent an answer that the cache has.
 func (r *reader) finishFromCache(c *Call, a *Answer) {
 	c.knowListing(a)
-	r.calls.finish(c, &pb.Reply{Answer: a.Answer}, nil)
+	c.known = a
+	r.calls.finish(c, &pb.Reply{Answer: &pb.Answer{Version: a.Version, Unchanged: true, Cacheable: a.Cacheable}}, nil)
 }
 
 // invalidate applies an invalidation from the master, after which it may be acknowledged.
@@ -208,6 +209,7 @@ func (r *reader) invalidateAll() {
 
 // maintain does the work that is due with each KeepAlive.
 func (r *reader) maintain() {
+	r.calls.inFlight.shrink()
 	r.giveBackIfDue()
 	r.cache.sweep(r.lease.now, r.calls.lastID)
 }

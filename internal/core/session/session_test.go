@@ -188,7 +188,7 @@ func TestAnswerThatMayNotBeCachedIsKnownButNeverServed(t *testing.T) {
 		t.Fatal("an answer was served without leave to cache it")
 	}
 	var got string
-	c.Read(c.now, "/f", false, func(a *session.Answer, _ error) { got = string(a.Contents) })
+	c.Read(c.now, "/f", false, func(a *session.Answer, _ error) { got = a.Node.Data })
 	asked, _ := c.sent()
 	if len(asked) != 1 || asked[0].Read.GetKnown() != 3 {
 		t.Fatalf("it asked %v, want a read that knows version 3", asked)

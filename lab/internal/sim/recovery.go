@@ -250,7 +250,7 @@ func (rc *recoveryCheck) compare(whose string, st *state.State, saved store) {
 			f.Found = saved.records[f.Key()]
 			st.Contents.Fetched(f)
 		}
-		if got := viewOf(&session.Answer{Answer: st.Read(&pb.Read{Name: name})}, false); !got.matches(l.model.files.view(name)) {
+		if got := viewOfMessage(st.Read(&pb.Read{Name: name})); !got.matches(l.model.files.view(name)) {
 			rc.fail("P1", "%s has %+v for %s", whose, got, name)
 		}
 		if !slices.Equal(cachers(st, name), cachers(l.state, name)) {

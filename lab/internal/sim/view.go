@@ -45,22 +45,28 @@ func (v view) hasSameRights(other view) bool {
 
 // viewOf returns what an answer says.
 func viewOf(a *session.Answer, statOnly bool) view {
-	s := a.Stat
+	n := &a.Node
 	v := view{
-		version: a.Version, body: string(a.Contents), partial: statOnly,
-		stat: stat{s.GetDir(), s.GetEphemeral(), s.GetInstance(), s.GetGeneration(), s.GetChecksum(), int(s.GetSize()), aclOf(s.GetAcl()), s.GetAclGeneration(),
-			stamps{s.GetCreated(), s.GetModified(), s.GetWriter()}},
+		version: a.Version, body: n.Data, partial: statOnly,
+		stat: stat{n.Dir, n.Ephemeral, n.Instance, n.Generation, n.Checksum, int(n.Size), acl{n.ACL.Read, n.ACL.Write, n.ACL.Change}, n.ACLGeneration,
+			stamps{n.Created, n.Modified, n.Writer}},
 	}
 	if a.NotDir {
 		v.body = notDir
-	}
-	for _, e := range a.Entries {
-		v.body += entryText(e.Name, e.Dir, e.Ephemeral)
 	}
 	if a.Children != nil {
 		for e := range a.Children.From("") {
 			v.body += entryText(e.Name, e.Dir, e.Ephemeral)
 		}
+	}
+	return v
+}
+
+// viewOfMessage returns what a replica's own answer says.
+func viewOfMessage(m *pb.Answer) view {
+	v := viewOf(session.AnswerOf(m), false)
+	for _, e := range m.Entries {
+		v.body += entryText(e.Name, e.Dir, e.Ephemeral)
 	}
 	return v
 }

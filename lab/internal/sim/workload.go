@@ -136,7 +136,7 @@ func (c *client) expectAnswer(name string, statOnly bool) func(*session.Answer, 
 		if c.pending--; !gaveUp(err) && !c.refused(err, name, since) {
 			must(err)
 			c.ledger.explain(c, "P4", name, since, c.given(viewOf(a, statOnly)))
-			c.lastSeen[name] = a.Stat
+			c.lastSeen[name] = &pb.Stat{Instance: a.Node.Instance, Generation: a.Node.Generation, AclGeneration: a.Node.ACLGeneration}
 		}
 	}
 }
