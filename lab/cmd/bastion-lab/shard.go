@@ -117,7 +117,7 @@ func shardCommand() *cobra.Command {
 	flags.IntVar(&f.Shards, "shards", 1, "how many there are")
 	flags.StringVar(&f.Board, "board", "", "the `address` at which shard 0 listens for the others")
 	flags.StringVar(&f.Zone, "zone", "", "the `name` of the zone that this machine is in, so that its sessions use that zone's proxies")
-	flags.StringVar(&f.profile, "profile", "", "save a CPU profile of the 10 s after the warm-up in this `file`")
+	flags.StringVar(&f.profile, "profile", "", "save a CPU profile of the 10 s after the warm-up in this `file`, and a heap profile in FILE.heap")
 	flags.StringArrayVar(&f.packedProxies, "packed-proxy", nil, "run this proxy, given as `NAME,ADDR,ZONE`, and pack the sessions on such proxies")
 	_ = flags.MarkHidden("packed-proxy") // it is there; only run can strike such proxies
 	flags.StringVar(&start, "start", "", "the `time` at which the warm-up begins, in Unix seconds or RFC 3339; - reads it from stdin once the sessions are open")
@@ -171,7 +171,11 @@ func (f *driverFlags) saveProfile(ctx context.Context, start history.Time) error
 	}
 	clock.Sleep(ctx, min(local.ProfileTime, w.Duration.Duration))
 	pprof.StopCPUProfile()
-	return os.WriteFile(f.profile, profile.Bytes(), 0o666)
+	var heap bytes.Buffer
+	if err := pprof.WriteHeapProfile(&heap); err != nil {
+		return err
+	}
+	return errors.Join(os.WriteFile(f.profile, profile.Bytes(), 0o666), os.WriteFile(f.profile+".heap", heap.Bytes(), 0o666))
 }
 
 // showProgress goes on until the program ends.

@@ -125,7 +125,9 @@ func (sh *Shard) perform(a arrival) {
 	}
 	switch name := a.target(); t.op {
 	case workload.Read, workload.List, workload.Leader:
-		s.noteCached(name.path)
+		if !a.stream.Watch {
+			s.noteCached(name.path)
+		}
 		_, t.err = s.read(ctx, name)
 	case workload.Write, workload.CAS, workload.Delete:
 		var change history.Change

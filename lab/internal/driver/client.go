@@ -112,7 +112,11 @@ func (c *client) get(ctx context.Context, t target, source history.Source, how f
 
 // found records the state of a file.
 func (c *client) found(call history.Call, source history.Source, t target, f system.File) {
-	if v := valueOf(f); v == (history.Value{}) && t.deletable {
+	c.foundValue(call, source, t, valueOf(f))
+}
+
+func (c *client) foundValue(call history.Call, source history.Source, t target, v history.Value) {
+	if v == (history.Value{}) && t.deletable {
 		c.recorder.Absence(call, source, t.path)
 	} else {
 		c.recorder.Answer(call, source, t.path, v)

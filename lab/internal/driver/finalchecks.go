@@ -47,7 +47,7 @@ func (sh *Shard) closeAll(ctx context.Context, sessions []*session, isCellGone b
 		giveUp()
 	}
 	err := inParallelUpTo(closing, sh.width, len(sessions), func(one context.Context, i int) error {
-		if sessions[i].retire(one); one.Err() != nil {
+		if sessions[i].retireAsOf(one, history.Never); one.Err() != nil {
 			giveUp()
 		}
 		return ctx.Err()

@@ -136,7 +136,7 @@ func (sh *Shard) Settle(ctx context.Context) {
 		return
 	}
 	if sh.System.Traits().Packed {
-		prepareHeap(float64(sh.Shard) / float64(sh.Shards))
+		sh.collector.prepare(float64(sh.Shard) / float64(sh.Shards))
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()

@@ -54,7 +54,7 @@ type session struct {
 	woke     atomic.Int64 // the history.Time at which its last silence ended; Never while one lasts
 
 	mu        sync.Mutex
-	cached    map[string]struct{} // all it has read; nil unless it may be silenced
+	cached    map[string]struct{} // all it has read but its watched names, if it may be silenced
 	forgotten bool                // it hears no more events
 }
 
@@ -71,10 +71,7 @@ func (sh *Shard) open(ctx context.Context, g *group, slot, turn int) (*session, 
 	s.connMemory = prefetch.RegionOf(s.conn)
 	sh.cache.add(s.conn)
 	s.ctx, s.cancel = context.WithCancel(sh.working)
-	s.stay, s.leave = context.WithCancel(s.ctx)
-	if g.silenceable {
-		s.cached = map[string]struct{}{}
-	}
+	s.stay, s.leave = context.WithCancel(sh.working) // as a child of ctx it would take a map and a channel
 	r := sh.w.Rand("session "+g.name, slot, turn)
 	s.working = make([]workingItem, 0, g.workingItems)
 	for _, stream := range g.streams {
@@ -110,11 +107,15 @@ func (s *session) begin() {
 
 // noteCached notes what the cache may hold from now on.
 func (s *session) noteCached(path string) {
-	if s.cached != nil {
-		s.mu.Lock()
-		s.cached[path] = struct{}{}
-		s.mu.Unlock()
+	if !s.group.silenceable {
+		return
 	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.cached == nil {
+		s.cached = map[string]struct{}{}
+	}
+	s.cached[path] = struct{}{}
 }
 
 // failureExpected reports whether the session's failures are of our own making.
@@ -133,8 +134,10 @@ func (s *session) problem(doing string, err error) {
 }
 
 // retire lets the session finish what it is doing, and closes it.
-func (s *session) retire(ctx context.Context) {
-	left := history.Now()
+func (s *session) retire(ctx context.Context) { s.retireAsOf(ctx, history.Now()) }
+
+// retireAsOf is retire for a session whose watchers answer for every change until a given time.
+func (s *session) retireAsOf(ctx context.Context, left history.Time) {
 	s.leave()
 	s.busy.Wait()
 	s.close(ctx)
@@ -147,13 +150,12 @@ func (s *session) forget(left history.Time) {
 	s.forgotten = true
 	s.mu.Unlock()
 	s.cancel()
+	s.leave()
 	s.busy.Wait()
 	s.watching.Wait()
 	s.settleHits()
 	s.cache.remove(s.conn)
-	for _, w := range s.watches {
-		w.report(left)
-	}
+	s.reportWatches(left)
 }
 
 // silence shuts the session's gate for d, which may be for ever.
@@ -171,7 +173,11 @@ func (s *session) silence(d time.Duration) figures.Silence {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return figures.Silence{Session: s.id, From: history.Now(), Until: history.Never, Timeouts: timeouts, Cached: slices.Collect(maps.Keys(s.cached))}
+	cached := slices.Collect(maps.Keys(s.cached))
+	for _, w := range s.watches {
+		cached = append(cached, w.path)
+	}
+	return figures.Silence{Session: s.id, From: history.Now(), Until: history.Never, Timeouts: timeouts, Cached: cached}
 }
 
 func (s *session) report(silence figures.Silence) {

@@ -21,6 +21,7 @@ type Shard struct {
 	helpers    helperSessions
 	grantBoard *grantBoard
 	leases     leaseWatch
+	collector  collector
 
 	start      history.Time // of the warm-up
 	begin, end history.Time // of the timed part
@@ -120,6 +121,7 @@ func (sh *Shard) play(ctx context.Context) error {
 	var players sync.WaitGroup
 	players.Go(func() { sh.playEvents(ctx) })
 	players.Go(func() { sh.measure(ctx) })
+	players.Go(func() { sh.collector.run(running) })
 	players.Go(func() { sh.watchLeases(running) })
 	for _, g := range sh.groups {
 		players.Go(func() { sh.churn(running, g) })
@@ -131,7 +133,7 @@ func (sh *Shard) play(ctx context.Context) error {
 		fillers, workers := newPool(sh.perform), newPool(sh.perform)
 		reads, others := sh.sources(groups)
 		if len(reads) > 0 {
-			pause = rawSleep
+			pause = sh.collector.rawSleep
 		}
 		if sh.System.Traits().Packed {
 			workers.most = maxPackedWorkers

@@ -20,13 +20,14 @@ type watch struct {
 	session *session
 
 	// Guarded by session.mu.
-	last    system.File // the latest event
-	told    bool        // there has been one
-	unread  bool        // no read has begun since
-	reading bool        // readAgain is running
+	last    history.Value // the latest event
+	told    bool          // there has been one
+	unread  bool          // no read has begun since
+	reading bool          // readAgain is running
 
 	from      history.Time
-	sightings []figures.Sighting // they belong to readAgain while that runs
+	sightings []figures.Sighting  // they belong to readAgain while that runs
+	first     [1]figures.Sighting // their memory, until there are more
 }
 
 // subscribe watches the working sets of the streams that ask for it.
@@ -35,8 +36,11 @@ func (s *session) subscribe(ctx context.Context) error {
 	var batch []*watch
 	var paths []string
 	var tells []func(system.File)
-	for _, w := range s.plannedWatches() {
-		s.noteCached(w.path)
+	planned := s.plannedWatches()
+	s.watches = make([]*watch, 0, len(planned))
+	for i := range planned {
+		w := &planned[i]
+		w.sightings = w.first[:0]
 		if canBatch && !w.dir {
 			batch = append(batch, w)
 			paths = append(paths, w.path)
@@ -52,17 +56,11 @@ func (s *session) subscribe(ctx context.Context) error {
 }
 
 // plannedWatches returns a watch, not yet begun, for each name that the session is to watch.
-func (s *session) plannedWatches() (planned []*watch) {
-	for _, stream := range s.group.streams {
-		if !stream.Watch {
-			continue
-		}
-		items := s.workingSet(stream)
-		for i := range items {
-			w := &watch{target: stream.target(items[i].path), session: s}
-			if !slices.ContainsFunc(planned, func(other *watch) bool { return other.path == w.path }) {
-				planned = append(planned, w)
-			}
+func (s *session) plannedWatches() []watch {
+	planned := make([]watch, 0, len(s.working))
+	for stream, item := range s.items {
+		if stream.Watch && !slices.ContainsFunc(planned, func(other watch) bool { return other.path == item.path }) {
+			planned = append(planned, watch{target: stream.target(item.path), session: s})
 		}
 	}
 	return planned
@@ -88,10 +86,10 @@ func (w *watch) hear(event system.File) {
 	if s.forgotten {
 		return
 	}
+	w.last = valueOf(event)
 	if !w.dir && event.Version != 0 {
-		s.found(history.Call{Session: s.id, End: history.Now()}, history.Read, w.target, event)
+		s.foundValue(history.Call{Session: s.id, End: history.Now()}, history.Read, w.target, w.last)
 	}
-	w.last = event
 	w.told = true
 	w.unread = true
 	if !w.reading && !w.readWithinEvent() {
@@ -123,7 +121,7 @@ func (w *watch) takeUnread() bool {
 	return w.reading
 }
 
-func (w *watch) lastEvent() (last system.File, told bool) {
+func (w *watch) lastEvent() (last history.Value, told bool) {
 	w.session.mu.Lock()
 	defer w.session.mu.Unlock()
 	return w.last, w.told
@@ -177,14 +175,17 @@ func (w *watch) recordLastEvent(ctx context.Context, quiet history.Time, latest 
 		if call.End = history.Now(); w.dir {
 			s.recorder.Answer(call, history.DirWatch, w.path, history.Value{Version: last.Version})
 		} else {
-			s.found(call, history.FileWatch, w.target, last)
+			s.foundValue(call, history.FileWatch, w.target, last)
 		}
 		return nil
 	}
 }
 
-// report hands in the sightings, once nothing reads again.
-func (w *watch) report(left history.Time) {
-	watcher := figures.Watcher{Session: w.session.id, Path: w.path, From: w.from, Until: left, Sightings: w.sightings}
-	w.session.meter.update(func(p *figures.Part) { p.Watchers = append(p.Watchers, watcher) })
+// reportWatches hands in the sightings, once nothing reads again. They are copied, or they would keep the whole session.
+func (s *session) reportWatches(left history.Time) {
+	s.meter.update(func(p *figures.Part) {
+		for _, w := range s.watches {
+			p.Watchers = append(p.Watchers, figures.Watcher{Session: s.id, Path: w.path, From: w.from, Until: left, Sightings: slices.Clone(w.sightings)})
+		}
+	})
 }

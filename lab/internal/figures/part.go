@@ -84,7 +84,7 @@ type Silence struct {
 type Watcher struct {
 	Session     uint64
 	Path        string
-	From, Until history.Time
+	From, Until history.Time // Until is Never if it stayed for the last questions
 	Sightings   []Sighting
 }
 

@@ -131,10 +131,10 @@ func (w Watcher) sighted(next int, later []*history.Change) history.Time {
 	return min(seen.At, later[0].End) // the file came and went untold
 }
 
-// wasLive reports whether a watcher was there, and awake, from when a change
-// was due until it saw that or the run was over.
+// wasLive reports whether a watcher was there, and awake, from when a change was due until it saw that.
+// One that never did is live only if it stayed for the last questions, which gave it time to catch up.
 func (r *run) wasLive(w Watcher, due, seen history.Time) bool {
-	if w.From > due || w.Until < min(seen, r.end) {
+	if w.From > due || w.Until < seen {
 		return false
 	}
 	return !slices.ContainsFunc(r.silences[w.Session], func(s Silence) bool { return s.From <= seen && s.Until >= due })

@@ -11,6 +11,10 @@ func TestAWatchedChangeIsTimedToItsLastLiveWatcher(t *testing.T) {
 	watcher := func(path string, until float64, sightings ...Sighting) Watcher {
 		return Watcher{1, path, second(0), second(until), sightings}
 	}
+	stayed := func(w Watcher) Watcher {
+		w.Until = history.Never
+		return w
+	}
 	saw := func(at float64, version uint64) Sighting { return Sighting{second(at), version} }
 	prompt := watcher("/d/a", 101, saw(1, 0), saw(10.5, 7))
 	for name, c := range map[string]struct {
@@ -20,7 +24,8 @@ func TestAWatchedChangeIsTimedToItsLastLiveWatcher(t *testing.T) {
 	}{
 		"sees it late":              {watcher: watcher("/d/a", 101, saw(1, 0), saw(12, 7)), wantMs: 2000},
 		"sees only a later one":     {watcher: watcher("/d/a", 101, saw(1, 0), saw(16, 9)), wantMs: 6000},
-		"never sees it":             {watcher: watcher("/d/a", 101, saw(1, 0)), wantMs: infinite},
+		"never sees it":             {watcher: stayed(watcher("/d/a", 101, saw(1, 0))), wantMs: infinite},
+		"leaves just after the end": {watcher: watcher("/d/a", 101, saw(1, 0)), wantMs: 500},
 		"leaves first":              {watcher: watcher("/d/a", 11, saw(1, 0)), wantMs: 500},
 		"watches another":           {watcher: watcher("/d/b", 101, saw(1, 0)), wantMs: 500},
 		"watches its directory":     {watcher: watcher("/d", 101, saw(1, 2), saw(13, 7)), wantMs: 3000},

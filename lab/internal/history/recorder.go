@@ -14,7 +14,8 @@ type Recorder struct {
 type stripe struct {
 	sync.Mutex
 	History
-	answers  map[answerKey]int // indexes into History
+	// These have indexes into History.
+	answers  map[uint64]int32 // by a hash, so that the collector need not look at it. A collision costs only a second Answer.
 	listings map[answerKey]int
 	verdicts map[verdictKey]int
 	latest   map[string]listed // by directory, as of its latest Listing
@@ -31,11 +32,13 @@ type verdictKey struct {
 	valid bool
 }
 
-func (r *Recorder) lock(path string) *stripe {
-	s := &r.stripes[SumString(path)%uint64(len(r.stripes))]
+func (r *Recorder) lock(path string) *stripe { return r.lockBySum(SumString(path)) }
+
+func (r *Recorder) lockBySum(ofPath uint64) *stripe {
+	s := &r.stripes[ofPath%uint64(len(r.stripes))]
 	s.Lock()
 	if s.answers == nil {
-		s.answers, s.listings = map[answerKey]int{}, map[answerKey]int{}
+		s.answers, s.listings = map[uint64]int32{}, map[answerKey]int{}
 		s.verdicts, s.latest = map[verdictKey]int{}, map[string]listed{}
 	}
 	return s
@@ -93,12 +96,14 @@ func (r *Recorder) Settle(t *Tally, path string) {
 }
 
 func (r *Recorder) answers(calls Span, source Source, path string, v Value) {
-	s := r.lock(path)
+	const odd = 0x9e3779b97f4a7c15
+	ofPath := SumString(path)
+	key := (ofPath+v.Version)*odd + v.Sum + uint64(source)
+	s := r.lockBySum(ofPath)
 	defer s.Unlock()
-	key := answerKey{path, source, v}
 	i, seen := s.answers[key]
-	if !seen {
-		i = len(s.Answers)
+	if !seen || s.Answers[i].Value != v || s.Answers[i].Source != source || s.Answers[i].Path != path {
+		i = int32(len(s.Answers))
 		s.answers[key] = i
 		s.Answers = append(s.Answers, Answer{Path: path, Source: source, Value: v})
 	}

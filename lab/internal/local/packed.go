@@ -86,7 +86,7 @@ func (r *run) hostProxies(driver int, s *shard) (args []string) {
 func (r *run) packedRuntime() []string {
 	const threads, memoryShare = 8, 0.7
 	debug.FreeOSMemory() // the set-up has left gigabytes
-	settings := []string{fmt.Sprint("GOMAXPROCS=", min(runtime.GOMAXPROCS(0), threads)), "GOGC=200"}
+	settings := []string{fmt.Sprint("GOMAXPROCS=", min(runtime.GOMAXPROCS(0), threads)), "GOGC=130"}
 	if room := freeMemory() * memoryShare / float64(r.Shards); !math.IsInf(room, 1) {
 		settings = append(settings, fmt.Sprint("GOMEMLIMIT=", int64(room)))
 	}

@@ -141,9 +141,11 @@ func (w *watcher) notify(a *session.Answer, err error) {
 // FollowAll implements system.BatchFollower.
 func (c *client) FollowAll(ctx context.Context, names []string, tells []func(system.File)) (err error) {
 	watches, begun := make([]*session.Watch, len(names)), make(chan error, len(names))
+	watchers := make([]watcher, len(names))
 	c.step(func(now clock.Instant) {
 		for i, name := range names {
-			watches[i] = c.core.Watch(now, name, (&watcher{tells[i], begun}).notify)
+			watchers[i] = watcher{tells[i], begun}
+			watches[i] = c.core.Watch(now, name, watchers[i].notify)
 		}
 	})
 	for n := 0; n < len(watches) && err == nil; n++ {

@@ -2,7 +2,6 @@ package packed
 
 import (
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -140,8 +139,8 @@ func (c *client) hear(m message) {
 }
 
 func (c *client) sendFrame(f *pb.ClientFrame, _ bool) {
-	if slices.ContainsFunc(f.Requests, func(r *pb.Request) bool { return r.Change == nil && r.Check == nil }) {
-		f = copyOf(f) // the core keeps its requests, and both it and the relay amend some
+	for i, r := range f.Requests {
+		f.Requests[i] = forRelay(r)
 	}
 	if m := (message{link: c.link, toProxy: f}); c.isSilent {
 		c.send(m)
@@ -150,17 +149,20 @@ func (c *client) sendFrame(f *pb.ClientFrame, _ bool) {
 	}
 }
 
-func copyOf(f *pb.ClientFrame) *pb.ClientFrame {
-	encoded, err := f.MarshalVT()
-	copied := new(pb.ClientFrame)
-	if err == nil {
-		err = copied.UnmarshalVT(encoded)
+// forRelay returns a request, or a copy if it is one that the relay may amend. The core keeps its requests, to send them again.
+func forRelay(r *pb.Request) *pb.Request {
+	switch {
+	case r.Open != nil:
+		r = shallowCopy(r)
+		r.Open = shallowCopy(r.Open)
+	case r.Read.GetFirst():
+		r = shallowCopy(r)
+		r.Read = shallowCopy(r.Read)
 	}
-	if err != nil {
-		panic("packed: a session made a frame that cannot be sent: " + err.Error())
-	}
-	return copied
+	return r
 }
+
+func shallowCopy[T any](of *T) *T { return new(*of) }
 
 func (c *client) send(m message) {
 	if c.isSilent {
