@@ -21,7 +21,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [settings](settings.md) | config files, empty values and published addresses |
 | [old-disks](old-disks.md) | former members' disks: expiry, announcement and overlap |
 | [vouching](vouching.md) | what an operator's word can do, and whom an empty disk speaks for |
-| [bad-disks](bad-disks.md) | modelled, and not yet built: a declared number of bad disks, empty disks with no vouch, and dropping a state to refill |
+| [bad-disks](bad-disks.md) | modelled, and not yet built: a declared number of bad disks, and empty disks with no vouch; also the model of refilling |
 | [suspension](suspension.md) | restarting without a voter that is long dead |
 | [witness](witness.md) | telling a restarted process from a rolled-back disk, and starting quickly |
 | [session-leases](session-leases.md) | when a silent session may be expired: proxies that are cut off, handovers, and leases of different lengths |
@@ -262,6 +262,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [muster](muster.md) | the longest step in a write to a name that a million cache |
 | [fill](fill.md) | what one cache entry costs the master and the stores |
 | [memory](memory.md) | where a server's memory goes, how much log to keep, a replica's start, and a killed master's sockets |
+| [refilling](refilling.md) | a follower that drops its state before a snapshot, transfers that resume, and writes that wait for one that is catching up |
 | [catching-up](catching-up.md) | a log that is kept by need, snapshots from followers, and a store that keeps up with a burst |
 | [peak](peak.md) | the most writes a second: fresh pages, Saves, the loop, and the depth of the log |
 | [bulk-memory](bulk-memory.md) | a bound on what is unsaved, garbage that follows a collection's cost, and pages that Go did not count |

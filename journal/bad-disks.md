@@ -1,6 +1,6 @@
 # A declared number of bad disks, and replicas that refill
 
-**All of this is in [the model](../model/identity), and none of it is built.** Files without a directory are in `internal/core/consensus`.
+**All of this is in [the model](../model/identity). Dropping a state has since been [built](refilling.md), and the rest has not.** Files without a directory are in `internal/core/consensus`.
 
 | question | answer |
 |---|---|

@@ -247,7 +247,8 @@ type PeerMessage struct {
 	Urgent bool `protobuf:"varint,16,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	// On PRE_VOTE, VOTE and CONFIRM: the receiver is asked only because its promotion has been announced, and its answer is no vote.
 	ToLearner bool `protobuf:"varint,27,opt,name=to_learner,json=toLearner,proto3" json:"to_learner,omitempty"`
-	// On PRE_VOTE and its reply: the term of the entry at commit.
+	// On PRE_VOTE and its reply: the term of the entry at commit. Likewise in a snapshot's header, from
+	// cell version 8, where it lets the receiver drop its state: see consensus/refill.go.
 	CommitTerm uint64 `protobuf:"varint,17,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
 	// On INTRODUCE and its reply.
 	Founding *PeerFounding `protobuf:"bytes,24,opt,name=founding,proto3" json:"founding,omitempty"`
@@ -309,6 +310,8 @@ type PeerMessage struct {
 	Silences []*PeerSilence `protobuf:"bytes,172,rep,name=silences,proto3" json:"silences,omitempty"`
 	// The sender's release has cell version 7, whatever the cell is at. So it counts silences, and heeds identified.
 	SupportsVersion7 bool `protobuf:"varint,173,opt,name=supports_version7,json=supportsVersion7,proto3" json:"supports_version7,omitempty"`
+	// On APPEND_REPLY and HEARTBEAT_REPLY: the sender has dropped its state and log, and has yet to reach its floor.
+	Refilling bool `protobuf:"varint,200,opt,name=refilling,proto3" json:"refilling,omitempty"`
 	// Only on an otherwise empty message, from the replica that was called: once, and again when it has learned more.
 	Former *PeerFormer `protobuf:"bytes,190,opt,name=former,proto3" json:"former,omitempty"`
 	// Likewise.
@@ -739,6 +742,13 @@ func (x *PeerMessage) GetSilences() []*PeerSilence {
 func (x *PeerMessage) GetSupportsVersion7() bool {
 	if x != nil {
 		return x.SupportsVersion7
+	}
+	return false
+}
+
+func (x *PeerMessage) GetRefilling() bool {
+	if x != nil {
+		return x.Refilling
 	}
 	return false
 }
@@ -1361,7 +1371,10 @@ type PeerIdentity struct {
 	// Earlier releases dated a log that had no PeerStamp by this. It is no longer read.
 	LastCommitUnixNanos int64 `protobuf:"varint,20,opt,name=last_commit_unix_nanos,json=lastCommitUnixNanos,proto3" json:"last_commit_unix_nanos,omitempty"`
 	// Its counts as they lately were, for its next run. An earlier release drops them.
-	Silences      []*PeerSilence `protobuf:"bytes,21,rep,name=silences,proto3" json:"silences,omitempty"`
+	Silences []*PeerSilence `protobuf:"bytes,21,rep,name=silences,proto3" json:"silences,omitempty"`
+	// From cell version 8: it has dropped its log, and votes for none that ends before this entry.
+	FloorIndex    uint64 `protobuf:"varint,22,opt,name=floor_index,json=floorIndex,proto3" json:"floor_index,omitempty"`
+	FloorTerm     uint64 `protobuf:"varint,23,opt,name=floor_term,json=floorTerm,proto3" json:"floor_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1436,6 +1449,20 @@ func (x *PeerIdentity) GetSilences() []*PeerSilence {
 		return x.Silences
 	}
 	return nil
+}
+
+func (x *PeerIdentity) GetFloorIndex() uint64 {
+	if x != nil {
+		return x.FloorIndex
+	}
+	return 0
+}
+
+func (x *PeerIdentity) GetFloorTerm() uint64 {
+	if x != nil {
+		return x.FloorTerm
+	}
+	return 0
 }
 
 // A PeerMembership lists all replicas, sorted by name.
@@ -1934,7 +1961,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\n" +
-	"bastion.v1\x1a\vframe.proto\x1a\tlog.proto\x1a\x0equestion.proto\x1a\rrequest.proto\"\xe9\x12\n" +
+	"bastion.v1\x1a\vframe.proto\x1a\tlog.proto\x1a\x0equestion.proto\x1a\rrequest.proto\"\x88\x13\n" +
 	"\vPeerMessage\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.bastion.v1.PeerMessage.KindR\x04kind\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -2005,7 +2032,8 @@ const file_peer_proto_rawDesc = "" +
 	"\bsuspects\x18\xaa\x01 \x01(\bR\bsuspects\x12$\n" +
 	"\rmajority_trip\x18\xab\x01 \x01(\x03R\fmajorityTrip\x124\n" +
 	"\bsilences\x18\xac\x01 \x03(\v2\x17.bastion.v1.PeerSilenceR\bsilences\x12,\n" +
-	"\x11supports_version7\x18\xad\x01 \x01(\bR\x10supportsVersion7\x12/\n" +
+	"\x11supports_version7\x18\xad\x01 \x01(\bR\x10supportsVersion7\x12\x1d\n" +
+	"\trefilling\x18\xc8\x01 \x01(\bR\trefilling\x12/\n" +
 	"\x06former\x18\xbe\x01 \x01(\v2\x16.bastion.v1.PeerFormerR\x06former\x12-\n" +
 	"\x04slow\x18\xbf\x01 \x01(\v2\x18.bastion.v1.SlowEvidenceR\x04slow\x12.\n" +
 	"\x06digest\x18e \x01(\v2\x16.bastion.v1.PeerDigestR\x06digest\x122\n" +
@@ -2095,14 +2123,18 @@ const file_peer_proto_rawDesc = "" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x1c\n" +
-	"\tcommitted\x18\x05 \x01(\x04R\tcommittedJ\x04\b\x0f\x10\x10\"\xee\x01\n" +
+	"\tcommitted\x18\x05 \x01(\x04R\tcommittedJ\x04\b\x0f\x10\x10\"\xae\x02\n" +
 	"\fPeerIdentity\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x06R\x04cell\x12\x16\n" +
 	"\x06member\x18\x02 \x01(\x06R\x06member\x124\n" +
 	"\bfounding\x18\x03 \x01(\v2\x18.bastion.v1.PeerFoundingR\bfounding\x12\x12\n" +
 	"\x04lost\x18\x04 \x01(\bR\x04lost\x123\n" +
 	"\x16last_commit_unix_nanos\x18\x14 \x01(\x03R\x13lastCommitUnixNanos\x123\n" +
-	"\bsilences\x18\x15 \x03(\v2\x17.bastion.v1.PeerSilenceR\bsilences\"H\n" +
+	"\bsilences\x18\x15 \x03(\v2\x17.bastion.v1.PeerSilenceR\bsilences\x12\x1f\n" +
+	"\vfloor_index\x18\x16 \x01(\x04R\n" +
+	"floorIndex\x12\x1d\n" +
+	"\n" +
+	"floor_term\x18\x17 \x01(\x04R\tfloorTerm\"H\n" +
 	"\x0ePeerMembership\x120\n" +
 	"\amembers\x18\x01 \x03(\v2\x16.bastion.v1.PeerMemberR\amembersJ\x04\b\x0f\x10\x10\"W\n" +
 	"\tPeerLease\x12\x14\n" +

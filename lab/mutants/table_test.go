@@ -673,7 +673,7 @@ var table = []mutant{
 		edit("revocation-alone", "r.hasAlone(serial)", "false")},
 
 	{"rejoin", "a restarted replica starts proven", catcher{"consensus", "TestTwoRolledBackDisksLoseNothingInAFullRestart"},
-		edit("rejoin-New", "if disk.lost() {", "if n.self.state, n.self.proof = vouched, (admission{index: 1, term: maxCounter}); disk.lost() {")},
+		edit("rejoin-New", "if disk.lost(n.log.floor) {", "if n.self.state, n.self.proof = vouched, (admission{index: 1, term: maxCounter}); disk.lost(n.log.floor) {")},
 	{"rejoin", "a replica with a damaged disk does not count as lost", catcher{"consensus", "TestDamageIsRememberedUntilMended"},
 		never("rejoin-New")},
 	{"rejoin", "an unproven replica counts toward a commit", catcher{"consensus", "TestUnprovenReplicaDoesNotCountTowardACommit"},

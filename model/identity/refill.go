@@ -1,12 +1,13 @@
 package main
 
 // With -drops, a follower may drop its state and log, so as to take a snapshot without holding two states.
-// This is not yet built: see journal/bad-disks.md.
+// In internal/core/consensus this is refill.go.
 //
 //  1. It drops only for a snapshot that a master of its term offers, of a committed entry that is later than the end of its own log.
 //     A majority have that entry without it, and they cannot drop until another majority have a later one.
 //  2. It keeps its term, its vote, its proof, and the snapshot's entry as a floor. It votes for no log that ends before the floor.
 //  3. It acknowledges only what it holds.
+//  4. The floor is saved first, so a crash within the drop may leave it any first part of its log.
 //
 // It is then not a bad disk. With -lostdrops it is one instead, and drops whenever the assumption has room, which no replica can know.
 
@@ -23,7 +24,9 @@ func (x *expansion) drops() {
 					continue
 				}
 				for offer := range x.offers(term, r).all {
-					x.drop(step{kind: drop, member: i, slot: j, term: term, entry: offer})
+					how := step{kind: drop, member: i, slot: j, term: term, entry: offer}
+					x.drop(how, 0)
+					x.dropInPart(how, r)
 				}
 			}
 		}
@@ -46,7 +49,19 @@ func (x *expansion) offers(term uint8, r run) entrySet {
 	return committed & later
 }
 
-func (x *expansion) drop(how step) {
+// dropInPart takes the drops that a crash cuts short. The crash itself is a step like any other.
+func (x *expansion) dropInPart(how step, r run) {
+	if x.lostDrops {
+		return
+	}
+	for kept := range x.entries(x.from, r.log).all {
+		if kept != 0 {
+			x.drop(how, kept)
+		}
+	}
+}
+
+func (x *expansion) drop(how step, kept entry) {
 	if x.lostDrops && !x.tolerates(x.from, onlyMember(how.member)) {
 		return
 	}
@@ -56,7 +71,7 @@ func (x *expansion) drop(how step) {
 	r := &mem.runs[how.slot]
 	*r = x.appended(s, *r, how.term, 0)
 	r.floor = max(r.floor, r.log, how.entry)
-	r.log = 0
+	r.log = kept
 	switch {
 	case x.lostDrops, x.weakened == refillIsLost:
 		*r = run{role: follower, proof: noProof, term: r.term, lost: true}

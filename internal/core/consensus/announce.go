@@ -85,6 +85,9 @@ func (ld *leader) advanceChange(now clock.Instant) (proposed bool) {
 // isUnpromoted reports whether a candidate asks this replica as a learner, and it still is one by its own log. It has then
 // helped to commit nothing, and says so however long its log is. To refuse would stop the cell, since it cannot campaign.
 func (l *raftLog) isUnpromoted(request *pb.PeerMessage) bool {
+	if l.isRefilling() { // mutant:refill-isUnpromoted
+		return false // it may have dropped its promotion
+	}
 	return request.ToLearner && !l.electorate.isVoter(l.self.identity.member) // mutant:history-isUnpromoted
 }
 

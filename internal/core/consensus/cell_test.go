@@ -53,6 +53,7 @@ type cell struct {
 	proposals int
 	padding   int // bytes added to each proposal
 	installs  int
+	drops     int
 	journal   []string
 }
 

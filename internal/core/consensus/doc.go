@@ -21,7 +21,7 @@
 //	progressTracker  progress.go  the leader's view of each member, and when copies of an entry suffice
 //
 // The Node's own steps are in node.go (messages), campaign.go, leading.go, handover.go,
-// reconfigure.go (with voters.go), snapshot.go and ready.go (raft's output).
+// reconfigure.go (with voters.go), snapshot.go (with refill.go) and ready.go (raft's output).
 //
 // A Node is a pure core: it has no goroutines, does no I/O and reads no clock.
 // One goroutine feeds it, and after each batch of inputs carries out a Ready:

@@ -32,6 +32,7 @@ func (f *founder) recallIdentity(disk Disk) error {
 		return fmt.Errorf("cannot read this replica's identity (%w): run the version that wrote it, or empty its disk", err)
 	}
 	f.log.silences = saved.Silences
+	f.log.floor = entryID{saved.FloorIndex, saved.FloorTerm} // mutant:refill-restart
 	if saved.Cell != 0 {
 		f.self.identity.member = saved.Member
 	}

@@ -1,8 +1,6 @@
 package consensus
 
 import (
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -77,14 +75,10 @@ func (ld *leader) admit(now clock.Instant, member uint64, c runInfo) (proposed b
 // meetRun starts afresh with a follower whose reply comes from a new run.
 func (ld *leader) meetRun(f *progress, msg *pb.PeerMessage) {
 	if f.run != 0 {
-		// Raft never lowers what it believes a follower to hold, except by
-		// forgetting the follower altogether.
-		ld.raft.changeConf(raftpb.ConfChangeRemoveNode, idOf(f.name))
-		ld.raft.configure()
+		ld.forgetMatch(f)
 	}
 	ld.tracker.round++
-	f.presumed = f.needsAfter()
-	f.runInfo, f.metInRound, f.echo, f.match, f.retryAt = runInfoOf(msg), ld.tracker.round, 0, 0, 0
+	f.runInfo, f.metInRound, f.echo, f.retryAt = runInfoOf(msg), ld.tracker.round, 0, 0
 	f.membersFlushed = 0
 }
 

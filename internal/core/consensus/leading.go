@@ -102,6 +102,9 @@ func (n *Node) handleAppendReply(now clock.Instant, msg *pb.PeerMessage) {
 		n.drain(now) // what raft has prepared for the old run must be addressed to it
 		n.leader.meetRun(f, msg)
 	}
+	if f.hasLostEntries(msg) { // mutant:refill-match
+		n.leader.forgetMatch(f)
+	}
 	f.update(now, msg)
 	f.silentFrom = n.self.listening.read(now)
 	if f.match >= n.log.tail.base {

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
 )
 
 // A raftLog is this replica's view of the log: the entries in memory, how far they are
@@ -30,6 +31,7 @@ type raftLog struct {
 	membersAt  uint64          // the last change of membership that this run has handed out
 	flushAsked uint64          // position.Index when we last asked for a flush
 	installing *Position       // the snapshot that is on its way to the disk
+	floor      entryID         // see refill.go; it counts only while it is after the tail's end
 	writes     writeQueue
 	saved      termAndVote // as of the last Write
 
@@ -42,7 +44,11 @@ func (l *raftLog) isFounding() bool { return l.position.Index == 1 && l.position
 
 // meta returns the Meta for a Write.
 func (l *raftLog) meta() []byte {
-	return l.self.meta(l.position.founding, l.silences)
+	saved := l.self.meta(l.position.founding, l.silences)
+	if l.isRefilling() {
+		saved.FloorIndex, saved.FloorTerm = l.floor.index, l.floor.term
+	}
+	return pb.Encode(saved)
 }
 
 // recover makes the log agree with the store. A log that does not lead to

@@ -93,6 +93,7 @@ func (n *Node) fromRaft(m *raftpb.Message) *pb.PeerMessage {
 	}
 	if msg.Kind == pb.PeerMessage_HEARTBEAT_REPLY || msg.Kind == pb.PeerMessage_APPEND_REPLY {
 		msg.Applying = n.log.isApplying()
+		msg.Refilling = n.log.isRefilling()
 	}
 	if msg.Kind == pb.PeerMessage_HEARTBEAT || msg.Kind == pb.PeerMessage_HEARTBEAT_REPLY {
 		msg.Silences = n.peers.silences(n.ticks.last)

@@ -78,7 +78,7 @@ func (r *rejoin) prove(c runInfo, why string) {
 // moved to another machine, and the cell have grown there, unknown to the witness.
 func (r *rejoin) inherit(disk Disk) {
 	// A lost disk counts as a bad one already. And to come back to a witness takes a bad disk, which some cells do not allow for.
-	if disk.LeftWitness && r.self.state != lost && r.log.electorate.limit > 0 {
+	if disk.LeftWitness && r.self.state != lost && (r.log.electorate.limit > 0 || r.log.isRefilling()) {
 		r.self.state = stranded
 	}
 	if disk.Witness == nil {
@@ -106,7 +106,10 @@ func strandedDetail(names []string, vouchFor []string) string {
 		strings.Join(names, ", "), salvageAdvice, vouchAdvice(vouchFor...))
 }
 
-func (r *rejoin) suspectsOwnMembership() bool { return r.log.electorate.isSuspect(r.self.listed) }
+// suspectsOwnMembership is false of a replica that is refilling. Its disk may list nobody, and it acts on no list.
+func (r *rejoin) suspectsOwnMembership() bool {
+	return !r.log.isRefilling() && r.log.electorate.isSuspect(r.self.listed)
+}
 
 func (r *rejoin) suspicionDetail() string {
 	return fmt.Sprintf("the disk lists %d voters but --members lists %d, so the disk may be an old copy: waiting for a master; "+

@@ -67,6 +67,12 @@ func (d image) tail() tail {
 	return tail{base: d.log.BaseIndex, baseTerm: d.log.BaseTerm, entries: d.log.Entries}
 }
 
+func (d image) floor() entryID {
+	var saved pb.PeerIdentity
+	must(saved.UnmarshalVT(d.log.Meta))
+	return entryID{saved.FloorIndex, saved.FloorTerm}
+}
+
 func (r *replica) addr() string { return r.as + ":1" }
 
 func (r *replica) clock() clock.Instant { return 1 + clock.Instant(float64(r.now)*r.rate) }
@@ -146,6 +152,7 @@ func (r *replica) checkInheritedProof() {
 	found, log := logStateOf(r.disk.log), r.disk.tail()
 	hasVote := found.term > r.synced.term || found.term == r.synced.term && (found.vote == r.synced.vote || r.synced.vote == 0)
 	hasEntries := log.base >= r.synced.lastIndex || log.holds(r.synced.lastIndex, r.synced.lastTerm)
+	hasEntries = hasEntries || r.disk.floor().isAfter(entryID{r.synced.lastIndex, r.synced.lastTerm})
 	if r.witness.HasProof() && found != r.left && !(hasVote && hasEntries) {
 		r.fail("%s inherits a proof with a log at %+v, though %+v was synced", r.name, found, r.synced)
 	}
@@ -159,7 +166,7 @@ func (r *replica) crash() {
 }
 
 // kill ends the process, and leaves its machine running. Some of the unsynced
-// Writes survive, and the next may have got as far as swapping the store.
+// Writes survive, and the next may have got as far as swapping the store, or as emptying the log for a drop.
 func (r *replica) kill() {
 	if r.node == nil {
 		return
@@ -170,6 +177,12 @@ func (r *replica) kill() {
 	r.save(r.queue[:done])
 	if done < len(r.queue) && r.queue[done].Install && r.chance(0.5) {
 		r.disk.store = r.staged
+	}
+	if done < len(r.queue) && r.queue[done].Drop && r.chance(0.5) {
+		logOnly := r.queue[done]
+		logOnly.Drop = false
+		r.begin(r.queue[done : done+1])
+		r.save([]Write{logOnly})
 	}
 	r.left = logStateOf(r.disk.log)
 	r.node, r.inbox, r.queue, r.syncing, r.wakeAt = nil, nil, nil, 0, 0
@@ -224,7 +237,7 @@ func (r *replica) work() {
 	r.checkMaster(r)
 	if r.proven() {
 		r.bad, r.lostLogs = false, nil
-		if log := r.disk.tail(); log.last() < r.owed {
+		if log := r.disk.tail(); max(log.last(), r.disk.floor().index) < r.owed {
 			r.fail("%s is proven with a log that ends at %d, though %d was revealed before it started", r.name, log.last(), r.owed)
 		}
 	}
@@ -267,7 +280,7 @@ func (r *replica) carryOut(rd Ready) {
 	for _, request := range rd.Snapshots {
 		r.stream(request)
 	}
-	if !r.noFlush && (rd.Flush || r.chance(0.002)) {
+	if !r.noFlush && !slices.ContainsFunc(r.queue, func(w Write) bool { return w.Drop }) && (rd.Flush || r.chance(0.002)) {
 		r.disk.store = r.store
 		r.node.Durable(r.store.at.Index)
 	}
@@ -305,6 +318,10 @@ func (r *replica) save(writes []Write) {
 		if w.Reset != nil {
 			log.BaseIndex, log.BaseTerm, log.Entries = w.Reset.Index, w.Reset.Term, nil
 		}
+		if w.Drop {
+			r.disk.store, r.store = store{}, store{}
+			r.drops++
+		}
 		if w.HardState != nil {
 			log.HardState = w.HardState
 		}
@@ -335,10 +352,19 @@ func (r *replica) stream(request SnapshotRequest) {
 	if r.chance(0.5) {
 		snapshot = r.disk.store
 	}
+	if r.atVersionThree {
+		request.Header.Commit, request.Header.CommitTerm = 0, 0
+	}
+	refusers := map[*replica]bool{}
+	for _, to := range r.reachedBy(r, request.Header) {
+		r.after(min(r.upTo(r.late), r.streamTime), func() {
+			to.input(func() { refusers[to] = to.node.PrepareForSnapshot(to.clock(), request.Header, true) == RefuseSnapshot })
+		})
+	}
 	r.after(r.streamTime, func() {
 		ok := false
 		for _, to := range r.reachedBy(r, request.Header) {
-			if to.node == nil || r.chance(r.loss) {
+			if to.node == nil || refusers[to] || r.chance(r.loss) {
 				continue
 			}
 			ok = true

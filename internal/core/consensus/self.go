@@ -40,11 +40,11 @@ type identity struct{ cell, member uint64 }
 
 // meta returns what the log keeps beside the entries. It remembers a loss, which
 // a further restart would hide, and the founding, which the store may not yet have.
-func (s *localReplica) meta(f founding, counts silences) []byte {
-	return pb.Encode(&pb.PeerIdentity{
+func (s *localReplica) meta(f founding, counts silences) *pb.PeerIdentity {
+	return &pb.PeerIdentity{
 		Cell: s.identity.cell, Member: s.identity.member,
 		Founding: f.proto(), Lost: s.state == lost && !s.repaired, Silences: counts,
-	})
+	}
 }
 
 func (s *localReplica) wellFormed(msg *pb.PeerMessage) bool {

@@ -17,7 +17,8 @@ import (
 // Header along with it. There is at most one stream to each follower at a time.
 type SnapshotRequest struct {
 	// Header says who sends the snapshot, to whom, and as master of which term.
-	// Its Index is the oldest position from which the master's log can go on.
+	// Its Index is the oldest position from which the master's log can go on. Its Commit and CommitTerm let the
+	// follower drop its state (refill.go). The caller must clear those two while the cell's version has no floors.
 	Header *pb.PeerMessage
 	// Via, unless empty, names a follower that the caller should ask to send its own store, under the same Header.
 	// That spares the master the work, and the stream outlives it.
@@ -45,7 +46,8 @@ func (ld *leader) requestSnapshot(now clock.Instant, f *progress) {
 	f.presumed = ld.log.tail.base
 	f.via = ld.snapshotSource(now, f)
 	header := ld.self.message(pb.PeerMessage_APPEND, ld.tracker.addressee(f), ld.self.term)
-	header.Index = ld.log.tail.base
+	header.Index, header.LogTerm = ld.log.tail.base, ld.log.tail.baseTerm
+	header.Commit, header.CommitTerm = ld.log.position.Index, ld.log.position.Term // mutant:refill-committed
 	ld.out.Snapshots = append(ld.out.Snapshots, SnapshotRequest{Header: header, Via: f.via})
 }
 
@@ -93,7 +95,7 @@ func (n *Node) SnapshotSent(now clock.Instant, peer string, ok bool) {
 // Write that installs it, and no entry is handed out, nor another snapshot
 // accepted, until that is reported to Written.
 func (n *Node) OfferSnapshot(now clock.Instant, header *pb.PeerMessage, at Position) bool {
-	if !n.self.wellFormed(header) || header.Kind != pb.PeerMessage_APPEND || !n.filter.accepts(now, header, n.leader) {
+	if !n.isSnapshotHeader(now, header) {
 		return false
 	}
 	n.drain(now)
@@ -126,6 +128,10 @@ func (n *Node) OfferSnapshot(now clock.Instant, header *pb.PeerMessage, at Posit
 		Snapshot: &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &at.Index, Term: &at.Term, ConfState: n.raft.confState(at.members)}},
 	})
 	return needed
+}
+
+func (n *Node) isSnapshotHeader(now clock.Instant, header *pb.PeerMessage) bool {
+	return n.self.wellFormed(header) && header.Kind == pb.PeerMessage_APPEND && n.filter.accepts(now, header, n.leader)
 }
 
 // masterCouldHaveSent reports whether this term's master has said that it has committed as far as a snapshot's position.

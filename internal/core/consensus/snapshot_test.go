@@ -60,7 +60,7 @@ func TestCrashBetweenSwappingTheStoreAndResettingTheLog(t *testing.T) {
 	r.crash()
 	c.write(master, 200)
 	r.start()
-	c.await("it accepts a snapshot", func() bool { return r.node.log.installing != nil })
+	c.await("it accepts a snapshot", func() bool { return r.node.log.installing != nil && r.node.log.installing.Index != 0 })
 	r.queue = nil
 	r.crash()
 	r.disk.store = r.staged

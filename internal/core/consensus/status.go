@@ -13,7 +13,7 @@ import (
 type Role string
 
 // The roles. A follower or candidate that is not proven is Unproven. One that has inherited
-// its proof is Behind until it has caught up with a master, and so is any that has much to apply, or whose disk is stuck.
+// its proof is Behind until it has caught up with a master, and so is any that is refilling, has much to apply, or whose disk is stuck.
 // One that a working cell will not take for the member that it claims to be is Refused.
 const (
 	Master    Role = "master"
@@ -88,6 +88,8 @@ func (n *Node) Status(now clock.Instant) Status {
 		s.Role, s.Master = Master, n.cfg.Name
 	case refusal != "":
 		s.Role, s.Detail = Refused, refusal
+	case n.log.isRefilling() && n.self.state == proven:
+		s.Role = Behind
 	case !n.rejoin.isProven():
 		s.Role = Unproven
 	case n.rejoin.catchUp.pending, n.log.isApplying(), n.log.storeIsBehind(), n.log.writes.oldestWait(now) >= hungAfter:
@@ -117,6 +119,8 @@ func (ld *leader) succession() Succession {
 func (f *follower) describe(now clock.Instant, r *rejoin) string {
 	master, members := f.knownMaster(now), f.log.position.members
 	switch {
+	case f.log.isRefilling() && f.self.state != stranded:
+		return f.log.describeRefill()
 	case master != "" && (!r.isProven() || r.catchUp.pending):
 		return "catching up with " + master
 	case f.self.anonymous && f.waitReason != "":
@@ -167,6 +171,8 @@ func (ld *leader) describe(now clock.Instant) string {
 			parts = append(parts, f.name+" does not answer, and is suspended")
 		} else if !ld.tracker.answers(now, f) {
 			parts = append(parts, f.name+" does not answer")
+		} else if f.refilling {
+			parts = append(parts, f.name+" is refilling")
 		} else if !ld.tracker.keepsUp(now, f) || f.applying {
 			parts = append(parts, f.name+" is catching up")
 		} else if slow := ld.peers.paths.describeIfSlow(now, ld.log.position.members, f.name, ld.cfg.slowMargin()); slow != "" {

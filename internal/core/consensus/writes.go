@@ -30,6 +30,9 @@ type Write struct {
 	// Compact, unless zero, lets the log drop the entries up to this index.
 	Compact uint64
 
+	// Drop means: sync the log, which Reset has emptied, and then replace the state store with an empty one, atomically and durably.
+	Drop bool
+
 	// Sync means that this Write and all before it must be durable before it is
 	// reported. One sync may serve many Writes.
 	Sync bool
@@ -37,6 +40,9 @@ type Write struct {
 	seq   uint64
 	proof *runInfo // what the run says of itself once this Write is done, if that changes; for the Witness
 }
+
+// ReplacesStore reports whether w leaves another store, at *Reset. It must come after any save of the old one that is under way.
+func (w Write) ReplacesStore() bool { return w.Install || w.Drop }
 
 // A termAndVote is the part of raft's hard state that must be saved.
 type termAndVote struct{ term, vote uint64 }

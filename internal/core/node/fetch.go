@@ -28,6 +28,8 @@ const (
 type Fetch struct {
 	Files  []*state.Fetch
 	waited time.Duration // while this process was running
+
+	isDisowned bool // it was for an earlier state
 }
 
 // A fetcher keeps track of the Fetches that are under way, and paces the scrub. That finds
@@ -78,6 +80,15 @@ func (fs *fetcher) finish(f *Fetch) (scrubbed bool) {
 	}
 	fs.reading = slices.DeleteFunc(fs.reading, func(other *Fetch) bool { return other == f })
 	return false
+}
+
+// disown is for a change of state. What is under way may have been read from an empty store, between the old state and the new.
+func (fs *fetcher) disown() {
+	for _, f := range append(slices.Clone(fs.reading), fs.scrubbing) {
+		if f != nil {
+			f.isDisowned = true
+		}
+	}
 }
 
 // tick adds to the waits. A gap between ticks counts for at most an election timeout,
@@ -135,7 +146,7 @@ func (n *Node) takeContents(now clock.Instant) error {
 	n.fetches.done, n.fetches.takenAt = nil, now
 	for _, f := range done {
 		scrubbed := n.fetches.finish(f)
-		if n.incoming != nil {
+		if n.incoming != nil || f.isDisowned {
 			continue // a snapshot may have taken the store ahead of our state
 		}
 		n.state.Contents.PrefetchFetched(f.Files)

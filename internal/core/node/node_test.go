@@ -49,7 +49,9 @@ type replica struct {
 	log       consensus.Disk     // but for the Position
 	incoming  *state.State       // a snapshot that is being installed
 	flushes   int                // that it has been asked for
+	offered   *pb.PeerMessage    // the header of the last snapshot that it was sent
 	readsHang bool
+	hungRead  *node.Fetch    // the last
 	served    []string       // the contents in its answers
 	sent      []*pb.Downlink // as master
 	pongs     []*pb.Downlink
@@ -204,7 +206,7 @@ func (r *replica) Write(w consensus.Write) {
 			r.inbox = append(r.inbox, finish)
 			return
 		}
-		if w.Install {
+		if w.ReplacesStore() {
 			r.state, r.position = r.incoming, *w.Reset
 		}
 		r.node.Written(r.now, w)
@@ -235,6 +237,8 @@ func (r *replica) Fetch(f *node.Fetch) {
 	}
 	if !r.readsHang {
 		r.inbox = append(r.inbox, func() { r.node.Fetched(f) })
+	} else {
+		r.hungRead = f
 	}
 }
 
@@ -244,6 +248,7 @@ func (r *replica) SendSnapshot(req consensus.SnapshotRequest) {
 		return
 	}
 	to := r.replicas[slices.IndexFunc(r.replicas, func(to *replica) bool { return to.name == req.Header.To })]
+	to.offered = req.Header
 	store, at, st := maps.Clone(r.store), r.position, r.loadStore()
 	to.inbox = append(to.inbox, func() {
 		if to.node.OfferSnapshot(r.now, req.Header, at, st) {

@@ -69,7 +69,7 @@ type office struct {
 
 // stageNews is what the coordinator has yet to act on.
 type stageNews struct {
-	installed *consensus.Position // the store has the snapshot that was offered
+	installed *consensus.Position // the store has the snapshot that was offered, or has been dropped
 	digests   []*pb.PeerMessage
 	snapshots []consensus.SnapshotRequest
 	altered   error
@@ -136,7 +136,7 @@ func (c *ConsensusStage) FromPeer(now clock.Instant, m *pb.PeerMessage) {
 // Written reports that a Write is done, with all before it.
 func (c *ConsensusStage) Written(now clock.Instant, w consensus.Write) {
 	c.now = max(c.now, now)
-	if w.Install {
+	if w.ReplacesStore() {
 		c.unseen.installed = w.Reset
 	}
 	c.consensus.Written(now, w)

@@ -46,6 +46,9 @@ func (r *Replica) writeLog() {
 			r.logWrites.Observe(took)
 			for _, w := range group {
 				r.consensus.Written(now, w)
+				if w.Drop {
+					signal(r.writer.dropped)
+				}
 			}
 		})
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/consensus"
 	"github.com/tallowmere/bastion/internal/core/node"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/server/storage"
@@ -113,4 +114,20 @@ func (r *Replica) HoldLoop() (release func()) {
 func (r *Replica) Applied() (index uint64) {
 	r.inputs.ask(func(now clock.Instant) { index = r.node.Status(now).Applied })
 	return index
+}
+
+// StateMemory returns the footprint of a running replica's present state.
+func (r *Replica) StateMemory() (bytes int) {
+	r.inputs.ask(func(now clock.Instant) { bytes = r.node.Metrics(now).Size.Footprint.Memory })
+	return bytes
+}
+
+// Inspect returns what a start would find on the disk of a stopped replica. It fails if that is damaged.
+func Inspect(cfg Config) (consensus.Disk, error) {
+	d, err := lockDisk(cfg)
+	if err != nil {
+		return consensus.Disk{}, err
+	}
+	found, _, err := d.load()
+	return found, errors.Join(err, d.unload(), d.dir.Close())
 }

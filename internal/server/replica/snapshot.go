@@ -8,11 +8,13 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"runtime"
 	"sync"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/consensus"
+	"github.com/tallowmere/bastion/internal/core/node"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -157,6 +159,10 @@ func (r *Replica) takeSnapshot(conn *incomingSnapshot, header *pb.PeerMessage, f
 
 func (r *Replica) stageSnapshot(conn io.ReadWriter, header *pb.PeerMessage) (accepted bool, _ error) {
 	before := r.watch.latest.Load()
+	if isWanted, err := r.prepareForSnapshot(header); !isWanted {
+		r.watch.noteSnapshot(before, err)
+		return false, err
+	}
 	staged, st, err := r.disk.stage(bufio.NewReader(conn))
 	r.watch.noteSnapshot(before, err)
 	if err != nil {
@@ -182,6 +188,41 @@ func (r *Replica) stageSnapshot(conn io.ReadWriter, header *pb.PeerMessage) (acc
 	}
 	_, err = conn.Write([]byte{snapshotOffered})
 	return accepted, err
+}
+
+// prepareForSnapshot returns once the replica has dropped its state, if it may: see consensus/refill.go.
+func (r *Replica) prepareForSnapshot(header *pb.PeerMessage) (isWanted bool, _ error) {
+	if header.CommitTerm == 0 || r.cell.Load() == 0 {
+		return true, nil
+	}
+	if err := r.disk.dir.RaiseVersion(node.RefillVersion); err != nil { // an earlier release would overlook the floor
+		return false, err
+	}
+	empty, err := r.disk.store.StageEmpty()
+	if err != nil {
+		return false, err
+	}
+	preparation := consensus.RefuseSnapshot
+	r.inputs.ask(func(now clock.Instant) {
+		preparation = r.node.PrepareForSnapshot(now, header, state.NewWith(r.disk.contentsLimits))
+		if preparation == consensus.TakeSnapshotAfterDrop {
+			r.writer.staged <- empty
+		}
+	})
+	if preparation != consensus.TakeSnapshotAfterDrop {
+		empty.Discard()
+		return preparation == consensus.TakeSnapshot, nil
+	}
+	select {
+	case <-r.writer.dropped:
+	case <-r.ctx.Done():
+		return false, errStopped
+	}
+	for range 2 { // the pass of the loop that answers the first lets go of the old state
+		r.inputs.ask(func(clock.Instant) {})
+	}
+	runtime.GC() // or the heap would grow to its usual multiple of the old state before that was freed
+	return true, nil
 }
 
 // stage writes a snapshot beside the store, and builds the state that it holds.

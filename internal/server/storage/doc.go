@@ -23,13 +23,14 @@
 //
 // A [Salvage] reads what it can from a directory that no replica is using, to make a backup.
 //
-// The Store must never be behind the start of the Log, so callers keep two rules:
+// The Store must never be behind the start of the Log, so callers keep these rules:
 //
 //   - [Log.Compact] goes no further than [Store.Durable].
 //   - [Staged.Install] comes before [Log.Reset].
+//   - But for [Store.StageEmpty], the Log is first reset to index zero, and synced.
 //
-// The Store may be ahead of the Log after a crash, for one between those last
-// two calls. A caller that does not find the Store's position in the recovered
+// The Store may be ahead of the Log after a crash, for one between an
+// Install and a Reset. A caller that does not find the Store's position in the recovered
 // Log resets the Log to that position.
 //
 // A [SpaceMeter] measures the disk, and space.go says how it is shared out. [Store.Reclaim] keeps

@@ -276,20 +276,22 @@ func TestRelocationChangesNothingWhereverThePowerIsCut(t *testing.T) {
 	}
 }
 
-// The old store stays until the snapshot is whole, so a disk that could hold either cannot go from one to the other.
 func TestSnapshotFitsADiskThatHoldsOneCopyOfTheFiles(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newCrowdedStore(t, 64, 60)
 		var snapshot bytes.Buffer
 		view := must(s.View())
 		check(errors.Join(view.WriteSnapshot(t.Context(), &snapshot, 0), view.Close()))
-		staged := must(s.Stage(&snapshot, nil))
-		defer staged.Discard()
-		knownbug.Expect(t, func() error {
+		check(must(s.StageEmpty()).Install())
+		staged := must(s.Stage(&snapshot, func(_, _ []byte) error {
 			if free := s.space().Free; free < 0 {
 				return fmt.Errorf("to receive it takes %d bytes of a disk of %d", s.capacity-free, s.capacity)
 			}
 			return nil
-		})
+		}))
+		check(staged.Install())
+		if s.space().Free < 0 || !s.hasWhatWasWritten() {
+			t.Errorf("the store has other contents, or leaves %d bytes free", s.space().Free)
+		}
 	})
 }

@@ -17,16 +17,26 @@ type Staged struct {
 
 // Stage reads a snapshot as ReadSnapshot does, visits included, and writes it to
 // disk. The Store goes on meanwhile, and is unharmed if Stage fails. To cancel,
-// close r or return an error from visit.
+// close r or return an error from visit. It first waits for the room of the contents that were last replaced.
 func (s *Store) Stage(r io.Reader, visit func(key, value []byte) error) (*Staged, error) {
 	if err := s.Err(); err != nil {
 		return nil, err
 	}
+	s.replaced.Lock()
+	s.replaced.Unlock() //nolint:staticcheck // only to wait
 	staged, err := s.stage(func(add func([]Record) error) (Position, error) { return readSnapshot(r, visit, add) })
 	if err != nil {
 		return nil, fmt.Errorf("stage snapshot: %w", err)
 	}
 	return staged, nil
+}
+
+// StageEmpty stages no records at all. To install that drops the Store's contents, and so the Log must first be empty.
+func (s *Store) StageEmpty() (*Staged, error) {
+	if err := s.Err(); err != nil {
+		return nil, err
+	}
+	return s.stage(func(func([]Record) error) (Position, error) { return Position{}, nil })
 }
 
 func (s *Store) stage(source Source) (*Staged, error) {
@@ -71,7 +81,11 @@ func (st *Staged) Install() error {
 	s.live = db
 	s.mu.Unlock()
 	old.latch.trip(ErrClosed)
-	s.removals.Go(func() { s.destroy(old) })
+	s.replaced.RLock()
+	s.removals.Go(func() {
+		defer s.replaced.RUnlock()
+		s.destroy(old)
+	})
 	return nil
 }
 

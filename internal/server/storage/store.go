@@ -45,6 +45,7 @@ type Store struct {
 	opts     Options
 	lastID   atomic.Uint64  // of the newest store-N folder
 	removals sync.WaitGroup // of folders that are no longer wanted
+	replaced sync.RWMutex   // each removal of what Install has replaced holds it for reading
 
 	writing sync.Mutex // held throughout Save, Install and Close, which may wait for the disk
 	mu      sync.Mutex // held briefly; both are needed to change the fields below

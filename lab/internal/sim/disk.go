@@ -39,6 +39,7 @@ type cache struct {
 	writing, saving bool
 	fetches         []*fetch // under way
 	saved, staged   store
+	drops           int
 }
 
 type image struct {
@@ -157,6 +158,10 @@ func (r *replica) persist(n int) {
 		if w.Install {
 			d.store, d.saved = d.staged, d.staged
 		}
+		if w.Drop {
+			d.store, d.saved = store{}, store{}
+			d.drops++
+		}
 		d.log.append(w)
 		d.damaged = false
 		if w.Meta != nil {
@@ -182,9 +187,7 @@ func (r *replica) loseCache() {
 		d.store = d.saved
 	}
 	if i := slices.IndexFunc(d.unsynced, installs); i >= 0 && r.chance(0.5) {
-		r.reach(CrashInInstall)
-		r.persist(i)
-		d.store = d.staged
+		r.crashInReplacement(i)
 	} else {
 		r.persist(pick(r.rng, 0, r.rand.IntN(len(d.unsynced)+1)))
 	}
@@ -193,7 +196,21 @@ func (r *replica) loseCache() {
 	}
 }
 
-func installs(w consensus.Write) bool { return w.Install }
+// crashInReplacement does the unsynced Writes before one that replaces the store, and the first half of that.
+func (r *replica) crashInReplacement(i int) {
+	d := &r.disk
+	if !d.unsynced[i].Drop {
+		r.reach(CrashInInstall)
+		r.persist(i)
+		d.store = d.staged
+		return
+	}
+	r.reach(CrashInDrop)
+	d.unsynced[i].Drop = false
+	r.persist(i + 1)
+}
+
+func installs(w consensus.Write) bool { return w.ReplacesStore() }
 
 // operate calls done when an operation of the disk has ended.
 func (r *replica) operate(hungTill *time.Duration, done func()) {
@@ -275,8 +292,9 @@ func (r *replica) writeStore(s node.Save) {
 }
 
 func (r *replica) flushStore(s store) {
+	drops := r.disk.drops
 	r.operate(&r.disk.storeHungTill, func() {
-		if s.at.Index > r.disk.store.at.Index {
+		if drops == r.disk.drops && s.at.Index > r.disk.store.at.Index {
 			r.disk.store = s
 		}
 	})

@@ -36,6 +36,10 @@ type memberHistory struct {
 
 type position struct{ index, term uint64 }
 
+func (p position) isAfter(other position) bool {
+	return p.term > other.term || p.term == other.term && p.index > other.index
+}
+
 // An admission is an entry that names the run which speaks for a member.
 type admission struct {
 	position

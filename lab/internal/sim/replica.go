@@ -47,6 +47,8 @@ type run struct {
 	alarmAt   clock.Instant
 	ticking   bool // a tick is in the inbox
 
+	isDropping bool // its state, for a snapshot
+
 	outsideEchoAt time.Duration // when a proxy on another machine last answered it as master
 
 	// The rest is for the oracles.
@@ -153,6 +155,9 @@ func (r *replica) start() {
 	must(err)
 	r.stage = r.node.ConsensusStage
 	r.checkInheritedProof()
+	if r.log.floor().index != 0 {
+		r.reach(StartedRefilling)
+	}
 	if !r.settings.leavesEmptyDisks {
 		r.node.VouchEmpty()
 	}
@@ -284,7 +289,7 @@ func (r *replica) countCaching(now master.Stats) {
 
 // checkCaughtUp is P7, for a replica that says that it is proven.
 func (r *replica) checkCaughtUp() {
-	if have := max(r.disk.log.last(), r.disk.store.at.Index); have < r.mustHave {
+	if have := max(r.disk.log.last(), r.disk.store.at.Index, r.disk.log.floor().index); have < r.mustHave {
 		r.fail("P7", "%s is proven with a disk that ends at %d, though %d was revealed before it started", r.name, have, r.mustHave)
 	}
 }
@@ -297,7 +302,9 @@ func takesPart(status *pb.ReplicaStatus) bool {
 func (r *replica) written(now clock.Instant, w consensus.Write) {
 	if w.Install {
 		r.reach(SnapshotInstalled)
-		r.state = r.incoming
+	}
+	if w.ReplacesStore() {
+		r.state, r.isDropping = r.incoming, false
 		r.forgetWrongState()
 	}
 	r.stage.Written(now, w)
@@ -355,7 +362,10 @@ func (r *replica) Write(w consensus.Write) {
 	for _, e := range w.Entries {
 		r.memberHistory.written(e)
 	}
-	if r.log.append(w); w.Install || w.HardState.GetVote() != 0 {
+	if w.HardState.GetVote() != 0 && r.log.floor().index != 0 && !w.Install {
+		r.reach(VotedRefilling)
+	}
+	if r.log.append(w); w.ReplacesStore() || w.HardState.GetVote() != 0 {
 		r.maybeInjectAt(r)
 	}
 	r.emit(func() {

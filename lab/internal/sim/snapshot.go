@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/consensus"
+	"github.com/tallowmere/bastion/internal/pb"
 )
 
 const snapshotTimeout = 3 * time.Second
@@ -13,6 +14,10 @@ const snapshotTimeout = 3 * time.Second
 const (
 	SnapshotFromFollower Path = "a follower sent a snapshot for its master"
 	SnapshotOutlivedTerm Path = "a snapshot was taken under a later master"
+	StateDropped         Path = "a follower dropped its state to refill"
+	CrashInDrop          Path = "crash between a drop's log and its store"
+	StartedRefilling     Path = "a replica started while it was refilling"
+	VotedRefilling       Path = "a replica voted while it was refilling"
 )
 
 func (r *replica) SendSnapshot(req consensus.SnapshotRequest) {
@@ -44,24 +49,76 @@ func (r *replica) canSend(req consensus.SnapshotRequest) bool {
 	return r.node.Cell() == req.Header.Cell && r.node.CheckStore() == nil && r.disk.saved.at.Index >= req.Header.Index
 }
 
+// streamSnapshot sends the header, and then the rest. Either may be late, or lost.
 func (r *replica) streamSnapshot(req consensus.SnapshotRequest, takes time.Duration, end func(ok bool)) {
 	to, view := r.peerConn(req.Header.To), r.disk.saved
-	r.after(takes+r.net.lateness(), func() {
-		if to == nil || !to.up || !r.net.reachable(r.machine, to.machine) {
-			end(false)
+	arrive := func(after time.Duration, take func(now clock.Instant)) {
+		r.after(after+r.net.lateness(), func() {
+			if to == nil || !to.up || !r.net.reachable(r.machine, to.machine) {
+				end(false)
+				return
+			}
+			to.post(take)
+		})
+	}
+	arrive(r.net.delay(), func(now clock.Instant) {
+		if !to.hears(r) || !to.prepareForSnapshot(now, req.Header) {
+			to.later(r.net.delay(), func() { end(false) })
 			return
 		}
-		to.post(func(now clock.Instant) {
-			if st := view.load(r.settings); to.hears(r) && to.node.OfferSnapshot(now, req.Header, view.at, st) {
-				to.disk.staged, to.incoming = view, st
-				if req.Via != "" {
-					to.reach(SnapshotFromFollower)
-				}
-				if req.Header.Term < to.log.hard.GetTerm() {
-					to.reach(SnapshotOutlivedTerm)
-				}
+		to.afterDrop(func() {
+			if to.log.floor().index != 0 {
+				to.maybeInjectAt(pick(to.rng, to, r))
 			}
-			to.later(r.net.delay(), func() { end(true) })
+			arrive(takes, func(now clock.Instant) {
+				if to.hears(r) {
+					to.offerSnapshot(now, req, view)
+				}
+				to.later(r.net.delay(), func() { end(true) })
+			})
 		})
 	})
+}
+
+func (r *replica) prepareForSnapshot(now clock.Instant, header *pb.PeerMessage) (isWanted bool) {
+	empty := r.settings.newState()
+	preparation := r.node.PrepareForSnapshot(now, header, empty)
+	if preparation == consensus.TakeSnapshotAfterDrop {
+		r.reach(StateDropped)
+		r.incoming, r.isDropping = empty, true
+		r.disk.failing = r.disk.failing || r.settings.targetedFaultChance > 0 && r.chance(0.3)
+	}
+	return preparation != consensus.RefuseSnapshot
+}
+
+func (r *replica) afterDrop(f func()) {
+	if !r.isDropping {
+		f()
+		return
+	}
+	r.later(r.settings.tick, func() { r.afterDrop(f) })
+}
+
+func (r *replica) offerSnapshot(now clock.Instant, req consensus.SnapshotRequest, view store) {
+	st := view.load(r.settings)
+	if !r.node.OfferSnapshot(now, req.Header, view.at, st) {
+		return
+	}
+	r.disk.staged, r.incoming = view, st
+	if req.Via != "" {
+		r.reach(SnapshotFromFollower)
+	}
+	if req.Header.Term < r.log.hard.GetTerm() {
+		r.reach(SnapshotOutlivedTerm)
+	}
+}
+
+// floor returns the entry that a replica which is refilling has yet to reach, or zero.
+func (l *logFile) floor() position {
+	var meta pb.PeerIdentity
+	must(meta.UnmarshalVT(l.meta))
+	if floor := (position{meta.FloorIndex, meta.FloorTerm}); floor.isAfter(l.end().last) {
+		return floor
+	}
+	return position{}
 }

@@ -64,6 +64,7 @@ func (r *replica) checkInheritedProof() {
 	if r.disk.witness.HasProof() {
 		r.reach(ProofInherited)
 		holds := log.base >= m.synced.last.index || log.at(m.synced.last.index).GetTerm() == m.synced.last.term
+		holds = holds || log.floor().isAfter(m.synced.last)
 		if end := log.end(); end != m.left && (end.term < m.synced.term || !holds) {
 			r.fail("P7", "%s inherits a proof with a log that ends at %+v, though %+v was synced", r.name, end, m.synced)
 		}

@@ -1,0 +1,29 @@
+package mutants
+
+func init() { table = append(table, refillMutants...) }
+
+var (
+	refillOffers = catcher{"consensus", "TestFollowerDropsOnlyForALaterCommitOfItsOwnTerm"}
+	refillVotes  = catcher{"consensus", "TestRefillingVoterRefusesLogsThatEndBeforeItsFloor"}
+	refillEarly  = catcher{"consensus", "TestSnapshotFromBeforeTheFloorLeavesItInForce"}
+	refillPower  = catcher{"replica", "TestPowerCutAtEverySyncOfADropAndARefill"}
+)
+
+var refillMutants = []mutant{
+	{"refill", "a follower drops for a master of another term", refillOffers, edit("refill-term", " header.Term != n.self.term,", "")},
+	{"refill", "a follower drops for an entry that it may have helped to commit", refillOffers, edit("refill-later", ", !floor.isAfter(n.log.tail.lastID())", "")},
+	{"refill", "a master names an uncommitted entry as the floor", catcher{"consensus", "TestMasterNamesOnlyACommittedEntryAsAFloor"},
+		edit("refill-committed", "ld.log.position.Index", "ld.last")},
+	{"refill", "a later drop lowers the floor", refillEarly, always("refill-falls")},
+	{"refill", "the floor is not saved before the drop", catcher{"consensus", "TestCrashAtEachStepOfADropKeepsTheFloorOrTheLog"}, skip("refill-durable")},
+	{"refill", "a restart forgets the floor", refillVotes, skip("refill-restart")},
+	{"refill", "a refilling voter votes for any log", refillVotes, edit("refill-vote", "n.log.floor", "entryID{}")},
+	{"refill", "a refilling voter answers as a learner", refillVotes, never("refill-isUnpromoted")},
+	{"refill", "a refilling voter campaigns", refillEarly, never("refill-campaign")},
+	{"refill", "a dropped store is taken for a lost one", catcher{"consensus", "TestRefillingVoterIsNoBadDisk"}, edit("refill-lost", "floor.index != 0", "false")},
+	{"refill", "the master goes by what a follower has dropped", catcher{"consensus", "TestMasterForgetsWhatAFollowerHasDropped"}, never("refill-match")},
+	{"refill", "the store is dropped before the empty log is synced", refillPower, edit("refill-sync", "dw.disk.log.Sync()", "error(nil)")},
+	{"refill", "a read of the empty store is taken for damage", catcher{"node", "TestReadOfADroppedStoreIsNoDamage"}, skip("refill-fetches")},
+	{"V4", "a state in doubt is dropped before its snapshot has come", catcher{"node", "TestStateInDoubtIsKeptUntilASnapshotIsWhole"}, edit("V4-mayDrop", "!n.inDoubt()", "true")},
+	{"V1", "a follower keeps a floor in a cell of version 7", catcher{"node", "TestOnlyACellThatKeepsFloorsLetsAFollowerDrop"}, never("V1-sendSnapshot")},
+}
