@@ -25,6 +25,8 @@ func (c *checker) mayLag(a *history.Answer) bool {
 // outOfDate reports something that was true once: as a violation, unless it may lag.
 func (c *checker) outOfDate(mayLag bool, kind Kind, path, format string, args ...any) {
 	if mayLag {
+		c.mu.Lock()
+		defer c.mu.Unlock()
 		c.StaleReads++
 	} else {
 		c.violation(kind, path, format, args...)

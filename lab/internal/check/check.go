@@ -14,6 +14,8 @@ package check
 
 import (
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/tallowmere/bastion/lab/internal/history"
@@ -63,43 +65,64 @@ func (r *Report) Total() (n int) {
 	return n
 }
 
+// A checker judges one part of the histories.
 type checker struct {
-	Report
+	*findings
 	order
+	checked  uint64
 	allow    Allowances
-	sessions map[uint64]history.Session
+	sessions map[uint64]history.Session // all of them
 	files    map[string]*file
 	grants   map[history.Grant]*grant
+}
+
+// findings are what the checkers of all the parts have found.
+type findings struct {
+	mu sync.Mutex
+	Report
 }
 
 // Histories checks the histories of all the clients of some files and locks,
 // from their creation on. No two of the clients' clocks may have differed by
 // more than clockError.
 func Histories(histories []*history.History, clockError time.Duration, allow Allowances) *Report {
-	c := &checker{
-		Report:   Report{Violations: map[Kind]int{}},
-		order:    order{clockError: clockError},
-		allow:    allow,
-		sessions: map[uint64]history.Session{},
-		files:    map[string]*file{},
-		grants:   map[history.Grant]*grant{},
-	}
+	found := &findings{Report: Report{Violations: map[Kind]int{}}}
+	sessions := map[uint64]history.Session{}
 	for _, h := range histories {
 		for _, s := range h.Sessions {
-			c.sessions[s.ID] = s
+			sessions[s.ID] = s
 		}
 	}
-	c.checkFiles(histories)
-	c.checkListings(histories)
-	c.checkLocks(histories)
-	c.sweep()
-	return &c.Report
+	checkers := make([]*checker, parts+1) // the last has the locks
+	for i := range checkers {
+		checkers[i] = &checker{
+			findings: found, order: order{clockError: clockError}, allow: allow, sessions: sessions,
+			files: map[string]*file{}, grants: map[history.Grant]*grant{},
+		}
+	}
+	divided := divide(histories)
+	guarded := make([][]sequencerCheck, parts)
+	atOnce(parts, func(i int) {
+		checkers[i].checkFiles(divided[i])
+		checkers[i].checkListings(divided[i])
+		guarded[i] = checkers[i].guardedWrites()
+	})
+	checkers[parts].checkLocks(histories, slices.Concat(guarded...))
+	var orders []*order
+	for _, c := range checkers {
+		orders = append(orders, &c.order)
+		found.Checked += c.checked
+	}
+	sweep(orders)
+	return &found.Report
 }
 
-func (c *checker) violation(kind Kind, path, format string, args ...any) {
-	c.Violations[kind]++
-	if c.Violations[kind] <= examplesPerKind {
-		c.Examples = append(c.Examples, fmt.Sprintf("%s: %s: %s", kind, path, fmt.Sprintf(format, args...)))
+func (f *findings) violation(kind Kind, path, format string, args ...any) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.Violations[kind]++
+	if f.Violations[kind] <= examplesPerKind {
+		f.Examples = append(f.Examples, fmt.Sprintf("%s: %s: %s", kind, path, fmt.Sprintf(format, args...)))
 	}
 }
 

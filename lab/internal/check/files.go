@@ -19,7 +19,7 @@ func (c *checker) checkFiles(histories []*history.History) {
 	for _, h := range histories {
 		for i := range h.Answers {
 			a := &h.Answers[i]
-			c.Checked += a.Count
+			c.checked += a.Count
 			switch {
 			case a.Source == history.DirWatch: // checked with the listings
 			case a.Version == 0:

@@ -38,7 +38,7 @@ func (c *checker) checkListings(histories []*history.History) {
 		slices.SortFunc(d.listings, func(a, b listing) int { return cmp.Compare(a.Version, b.Version) })
 		d.findChanges()
 		for i, l := range d.listings {
-			c.Checked += l.Count
+			c.checked += l.Count
 			switch {
 			case l.Disordered:
 				c.violation(WrongListing, d.path, "version %d is out of order, or repeats a name", l.Version)

@@ -17,14 +17,14 @@ type grant struct {
 	superseded uint64       // the number of the next grant that excludes it
 }
 
-func (c *checker) checkLocks(histories []*history.History) {
+func (c *checker) checkLocks(histories []*history.History, guarded []sequencerCheck) {
 	locks := map[string][]*history.Claim{}
 	for _, h := range histories {
 		for i := range h.Claims {
 			claim := &h.Claims[i]
 			locks[claim.Lock] = append(locks[claim.Lock], claim)
 			if claim.Outcome.Answered() {
-				c.Checked++
+				c.checked++
 			}
 		}
 	}
@@ -35,7 +35,7 @@ func (c *checker) checkLocks(histories []*history.History) {
 		}
 		orders = append(orders, c.orderGrants(claims))
 	}
-	c.checkVerdicts(histories)
+	c.checkVerdicts(append(c.collectVerdicts(histories), guarded...))
 	for _, grants := range orders {
 		c.checkExclusion(grants)
 	}

@@ -19,7 +19,7 @@ import (
 // so if that choice fails, every choice does.
 type order struct {
 	clockError time.Duration
-	proofs     []*proof
+	proofs     []timedProof
 	questions  []question
 }
 
@@ -30,6 +30,12 @@ type proof struct {
 
 func (p proof) String() string {
 	return fmt.Sprintf("revision %d was in effect by %v", p.revision, p.by)
+}
+
+// A timedProof can be sorted without fetching the proof.
+type timedProof struct {
+	by    history.Time
+	proof *proof
 }
 
 type question struct {
@@ -47,7 +53,7 @@ func (o *order) before(a, b history.Time) bool { return a.Add(o.clockError) < b 
 // that time, a judge may still raise the proof.
 func (o *order) prove(by history.Time, revision uint64) *proof {
 	p := &proof{by, revision}
-	o.proofs = append(o.proofs, p)
+	o.proofs = append(o.proofs, timedProof{by, p})
 	return p
 }
 
@@ -56,15 +62,20 @@ func (o *order) ask(start history.Time, judge func(floor proof)) {
 	o.questions = append(o.questions, question{start, judge})
 }
 
-func (o *order) sweep() {
-	slices.SortFunc(o.proofs, func(a, b *proof) int { return cmp.Compare(a.by, b.by) })
-	slices.SortFunc(o.questions, func(a, b question) int { return cmp.Compare(a.start, b.start) })
+// sweep puts every question of all the orders, as if they were one.
+func sweep(orders []*order) {
+	proofs, questions := make([][]timedProof, len(orders)), make([][]question, len(orders))
+	atOnce(len(orders), func(i int) {
+		proofs[i], questions[i] = orders[i].proofs, orders[i].questions
+		slices.SortFunc(proofs[i], func(a, b timedProof) int { return cmp.Compare(a.by, b.by) })
+		slices.SortFunc(questions[i], func(a, b question) int { return cmp.Compare(a.start, b.start) })
+	})
 	var floor proof
-	proofs := o.proofs
-	for _, q := range o.questions {
-		for ; len(proofs) > 0 && o.before(proofs[0].by, q.start); proofs = proofs[1:] {
-			if proofs[0].revision > floor.revision {
-				floor = *proofs[0]
+	unproved := mergeSorted(proofs, func(p timedProof) history.Time { return p.by })
+	for _, q := range mergeSorted(questions, func(q question) history.Time { return q.start }) {
+		for ; len(unproved) > 0 && orders[0].before(unproved[0].by, q.start); unproved = unproved[1:] {
+			if p := unproved[0].proof; p.revision > floor.revision {
+				floor = *p
 			}
 		}
 		q.judge(floor)

@@ -11,8 +11,7 @@ type sequencerCheck struct {
 
 func (c *checker) mayLagBehind(v sequencerCheck) bool { return c.allow.LaggingChecks && v.write == nil }
 
-func (c *checker) checkVerdicts(histories []*history.History) {
-	verdicts := c.collectVerdicts(histories)
+func (c *checker) checkVerdicts(verdicts []sequencerCheck) {
 	// A grant never comes back, so each "stale" binds all later verdicts.
 	for _, v := range verdicts {
 		switch g := c.grants[v.Grant]; {
@@ -35,10 +34,15 @@ func (c *checker) checkVerdicts(histories []*history.History) {
 func (c *checker) collectVerdicts(histories []*history.History) (verdicts []sequencerCheck) {
 	for _, h := range histories {
 		for _, v := range h.Verdicts {
-			c.Checked += v.Count
+			c.checked += v.Count
 			verdicts = append(verdicts, sequencerCheck{Verdict: v})
 		}
 	}
+	return verdicts
+}
+
+// guardedWrites follows checkFiles.
+func (c *checker) guardedWrites() (verdicts []sequencerCheck) {
 	guarded := func(w *history.Change, valid bool) {
 		span := history.Span{Count: 1, FirstEnd: w.End, LastStart: w.Start, Session: w.Session}
 		verdicts = append(verdicts, sequencerCheck{history.Verdict{Grant: w.Guard, Valid: valid, Span: span}, w})

@@ -99,7 +99,7 @@ func (c *checker) addChange(change *history.Change) {
 		f.others = append(f.others, change)
 	}
 	if change.Outcome.Answered() {
-		c.Checked++
+		c.checked++
 	}
 	if change.Ephemeral {
 		owner := c.session(change.Session)

@@ -100,15 +100,14 @@ func (sh *Shard) readBackFiles(ctx context.Context, stored *atomic.Int64) error 
 		ours bool
 	}
 	var files []file
-	changed := map[string]bool{}
-	for _, c := range sh.recorder.History().Changes {
-		changed[c.Path] = true
-	}
+	changed := sh.recorder.ChangedPaths()
 	add := func(paths pathSet, deletable bool) {
-		for i := range paths.count {
-			path := paths.at(i)
-			if ours := i%sh.Shards == sh.Shard; ours || changed[path] {
-				files = append(files, file{target{path: path, deletable: deletable}, ours})
+		for i := sh.Shard; i < paths.count; i += sh.Shards {
+			files = append(files, file{target{path: paths.at(i), deletable: deletable}, true})
+		}
+		for path := range changed {
+			if i, found := paths.find(path); found && i%sh.Shards != sh.Shard {
+				files = append(files, file{target{path: path, deletable: deletable}, false})
 			}
 		}
 	}

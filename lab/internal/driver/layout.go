@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"path"
 	"strconv"
+	"strings"
 
 	"github.com/tallowmere/bastion/lab/internal/workload"
 )
@@ -34,6 +35,12 @@ func (p pathSet) at(item int) string {
 		return p.dirs[item]
 	}
 	return p.dirs[item/p.perDir] + "/" + strconv.Itoa(item)
+}
+
+// find returns the item that has a path, in a set of files.
+func (p pathSet) find(path string) (item int, found bool) {
+	item, err := strconv.Atoi(path[strings.LastIndexByte(path, '/')+1:])
+	return item, err == nil && item >= 0 && item < p.count && p.at(item) == path
 }
 
 func newLayout(w *workload.Workload, root string) *layout {

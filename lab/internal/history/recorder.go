@@ -134,9 +134,31 @@ func (r *Recorder) Verdict(c Call, g Grant, valid bool) {
 	s.Verdicts[i].add(c)
 }
 
+// ChangedPaths returns the names of all the changes so far.
+func (r *Recorder) ChangedPaths() map[string]bool {
+	paths := map[string]bool{}
+	for i := range r.stripes {
+		s := &r.stripes[i]
+		s.Lock()
+		for _, c := range s.Changes {
+			paths[c.Path] = true
+		}
+		s.Unlock()
+	}
+	return paths
+}
+
 // History returns a copy of all that has been recorded.
 func (r *Recorder) History() *History {
-	h := new(History)
+	var changes, answers int
+	for i := range r.stripes {
+		s := &r.stripes[i]
+		s.Lock()
+		changes += len(s.Changes)
+		answers += len(s.Answers)
+		s.Unlock()
+	}
+	h := &History{Changes: make([]Change, 0, changes), Answers: make([]Answer, 0, answers)} // to grow to gigabytes would take many seconds
 	for i := range r.stripes {
 		s := &r.stripes[i]
 		s.Lock()
