@@ -32,7 +32,7 @@ type entry struct {
 	interest       uint64
 	size           int
 	index          int32 // in cache.all
-	unwatchedIndex int32 // in cache.unwatched, if it is there
+	unwatchedIndex int32 // in cache.unwatched, or -1
 	maybeChanged   bool  // there is word that the answer may be out of date, beyond a lapse
 	onProbation    bool  // a read made the entry, and it has had no hit (doorkeeper.go)
 
@@ -68,16 +68,17 @@ func (e *entry) canRevalidate(statOnly bool) bool {
 // Each entry that it drops leaves a removal of interest in forgets. So the methods
 // that may drop one take lastID, the highest number that any interest has so far.
 type cache struct {
-	byName        nameIndex
-	invalidations uint64 // of every entry at once; from 1, so that a new entry is not valid
-	all           []*entry
-	unwatched     []*entry // of all, those that evict chooses among
-	validEntries  int      // of all
-	freeBytes     int      // negative until evict has made room
-	sweepIndex    int      // in all, of the last that sweep looked at
-	unscanned     int      // of all, so many may still need revalidating since invalidateAll
-	forgets       forgetQueue
-	rand          *rand.Rand
+	byName         nameIndex
+	invalidations  uint64 // of every entry at once; from 1, so that a new entry is not valid
+	all            []*entry
+	unwatched      []*entry // of all, those that evict chooses among
+	validEntries   int      // of all
+	validUnwatched int      // of unwatched
+	freeBytes      int      // negative until evict has made room
+	sweepIndex     int      // in all, of the last that sweep looked at
+	unscanned      int      // of all, so many may still need revalidating since invalidateAll
+	forgets        forgetQueue
+	rand           *rand.Rand
 }
 
 func newCache(bytes int, r *rand.Rand) cache {
@@ -108,6 +109,9 @@ func (c *cache) add(name string, interest uint64) *entry {
 func (c *cache) addUnwatched(e *entry) {
 	e.unwatchedIndex = int32(len(c.unwatched))
 	c.unwatched = append(c.unwatched, e)
+	if c.valid(e) {
+		c.validUnwatched++
+	}
 }
 
 func (c *cache) removeUnwatched(e *entry) {
@@ -115,6 +119,23 @@ func (c *cache) removeUnwatched(e *entry) {
 	c.unwatched[e.unwatchedIndex] = c.unwatched[last]
 	c.unwatched[e.unwatchedIndex].unwatchedIndex = e.unwatchedIndex
 	c.unwatched = slices.Delete(c.unwatched, last, last+1)
+	e.unwatchedIndex = -1
+	if c.valid(e) {
+		c.validUnwatched--
+	}
+}
+
+// countValid notes that an entry has become valid (1), or has ceased to be (-1).
+func (c *cache) countValid(e *entry, change int) {
+	c.validEntries += change
+	if e.unwatchedIndex >= 0 {
+		c.validUnwatched += change
+	}
+}
+
+// areWatchedValid reports whether every entry that has a watch is valid.
+func (c *cache) areWatchedValid() bool {
+	return c.validEntries-c.validUnwatched == len(c.all)-len(c.unwatched)
 }
 
 // keep stores an answer, given the entry's generation from before it was asked for.
@@ -126,7 +147,7 @@ func (c *cache) keep(e *entry, a *Answer, generation, lastID uint64) {
 		return // what we have says as much or more
 	}
 	if !c.valid(e) {
-		c.validEntries++
+		c.countValid(e, 1)
 	}
 	e.answerGeneration, e.maybeChanged = generation, false
 	c.store(e, a, lastID)
@@ -160,7 +181,7 @@ func (c *cache) resize(e *entry, answerSize int) {
 // invalidate voids an entry's answer, and every one on its way to it.
 func (c *cache) invalidate(e *entry) {
 	if c.valid(e) {
-		c.validEntries--
+		c.countValid(e, -1)
 	}
 	e.invalidations++
 	e.noticeUntil = 0 // mutant:C12-invalidate
@@ -171,6 +192,7 @@ func (c *cache) invalidate(e *entry) {
 func (c *cache) invalidateAll() {
 	c.invalidations++
 	c.validEntries = 0
+	c.validUnwatched = 0
 	c.unscanned = len(c.all)
 }
 

@@ -2,6 +2,7 @@ package session
 
 import (
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"testing"
 )
@@ -17,6 +18,10 @@ func TestCacheFindsAndCountsItsEntries(t *testing.T) {
 				t.Fatalf("under %s it has %v, not %v", name, c.byName.get(name), e)
 			case e == nil:
 				want[name] = c.add(name, 1)
+			case action < 10 && e.unwatchedIndex >= 0:
+				c.removeUnwatched(e)
+			case action < 30 && e.unwatchedIndex < 0:
+				c.addUnwatched(e)
 			case action < 30:
 				c.drop(e, 1)
 				delete(want, name)
@@ -27,11 +32,16 @@ func TestCacheFindsAndCountsItsEntries(t *testing.T) {
 			default:
 				c.invalidateAll()
 			}
-			valid := 0
+			valid, areWatchedValid := 0, true
 			for _, e := range c.all {
 				if c.valid(e) {
 					valid++
+				} else if !slices.Contains(c.unwatched, e) {
+					areWatchedValid = false
 				}
+			}
+			if c.areWatchedValid() != areWatchedValid {
+				t.Fatalf("areWatchedValid is %v", !areWatchedValid)
 			}
 			if c.validEntries != valid || c.byName.len != len(want) {
 				t.Fatalf("it counts %d valid of %d, not %d of %d", c.validEntries, c.byName.len, valid, len(want))

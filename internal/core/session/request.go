@@ -58,8 +58,8 @@ func (s *Session) CachedUnderLease(now clock.Instant, name string, statOnly bool
 // CacheUntil returns the end of the cache lease.
 func (s *Session) CacheUntil() clock.Instant { return s.lease.cacheUntil }
 
-// IsCacheValid reports whether every name in the cache has an answer that has not been invalidated. It is for the lab.
-func (s *Session) IsCacheValid() bool { return s.reader.cache.validEntries == len(s.reader.cache.all) }
+// AreWatchedValid reports whether every watched name has an answer in the cache that has not been invalidated. It is for the lab.
+func (s *Session) AreWatchedValid() bool { return s.reader.cache.areWatchedValid() }
 
 // Read asks the master for a name that Cached did not have, and keeps the
 // answer if it may and the name is admitted (doorkeeper.go). If the name is on its

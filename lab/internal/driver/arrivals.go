@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/prefetch"
 	"github.com/tallowmere/bastion/lab/internal/history"
 	"github.com/tallowmere/bastion/lab/internal/workload"
 )
@@ -87,18 +88,25 @@ func (src source) draw(batch []arrival, now history.Time) []arrival {
 	}
 	src.group.mu.Lock()
 	defer src.group.mu.Unlock()
+	var places [maxBatch]**session
 	for n := 0; src.next <= now && n < maxBatch; n++ {
-		a := arrival{session: src.group.pick(src.Rand), stream: s, due: src.next}
+		place := src.group.pick(src.Rand)
+		a := arrival{stream: s, due: src.next}
 		if s.WorkingSet == 0 {
 			a.item = s.distribution.Draw(src.Rand)
 		} else {
 			a.item = src.IntN(s.workingItems())
 		}
 		a.variant = s.Shared+s.Stale > 0 && src.Float64() < s.Shared+s.Stale
-		if src.advance(); a.session != nil {
-			a.session.prefetchHead()
+		if src.advance(); place != nil {
+			prefetch.Object(place)
+			places[len(batch)-first] = place
 			batch = append(batch, a)
 		}
+	}
+	for i, place := range places[:len(batch)-first] {
+		batch[first+i].session = *place
+		(*place).prefetchHead()
 	}
 	if src.hits != nil {
 		batch = batch[:first+len(src.hits.deferHits(batch[first:], now))]

@@ -56,7 +56,7 @@ func (s *session) deferHit(a arrival, now history.Time) bool {
 	return true
 }
 
-// hasLapsed reports whether a packed session has nothing invalid in its cache, but no lease for it. No read is then a hit.
+// hasLapsed reports whether a packed session has no watched name invalid, but no lease for its cache. No read is then a hit.
 func (s *session) hasLapsed(now history.Time) bool {
 	until := history.Time(s.hitsUntil.Load())
 	return until != 0 && now >= until
@@ -149,15 +149,32 @@ func (w *watch) readWithinEvent() bool {
 func (s *session) makeHit(t target, began history.Time, cache system.Cache) (version uint64, isHit bool) {
 	call := history.Call{Session: s.id, Start: began}
 	if t.dir {
-		version, names, isHit := cache.List(t.path, began)
-		if call.End = history.Now(); isHit {
-			s.recorder.Listing(call, t.path, version, names)
+		l, isHit := cache.List(t.path, began)
+		if !isHit {
+			return 0, false
 		}
-		return version, isHit
+		call.End = history.Now()
+		s.recordListing(call, t.path, l)
+		return l.Version(), true
 	}
 	f, isHit := cache.Read(t.path, began)
 	if call.End = history.Now(); isHit {
 		s.found(call, history.Read, t, f)
 	}
 	return f.Version, isHit
+}
+
+// A recordedListing is the last that a session has recorded within a step.
+type recordedListing struct {
+	listing system.Listing
+	value   history.Value
+}
+
+// recordListing goes through a listing's names only the first time. The hit that is made before its invalidation finds the very same.
+func (s *session) recordListing(call history.Call, dir string, l system.Listing) {
+	if s.listed != nil && s.listed.listing == l {
+		s.recorder.RepeatListing(call, dir, s.listed.value)
+		return
+	}
+	s.listed = &recordedListing{l, s.recorder.Listing(call, dir, l.Version(), l.Names())}
 }

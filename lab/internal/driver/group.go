@@ -97,13 +97,13 @@ func (g *group) add(s *session) {
 	g.bySlot[s.slot] = s
 }
 
-// pick returns a random live session, or nil if there is none. The caller holds g.mu until it has marked that busy.
-func (g *group) pick(r *rand.Rand) *session {
+// pick returns where a random live session is, or nil if there is none. The caller holds g.mu until it has marked that busy.
+func (g *group) pick(r *rand.Rand) **session {
 	point := r.Float64() // drawn in any case, so that later draws do not depend on it
 	if len(g.live) == 0 {
 		return nil
 	}
-	return g.live[int(point*float64(len(g.live)))]
+	return &g.live[int(point*float64(len(g.live)))]
 }
 
 // take removes and returns the session in a slot, or if that is not live, or

@@ -1,61 +1,76 @@
 package driver
 
-// A packed driver decides for itself when to collect. Go would begin as late as it could, and then have every goroutine that
-// allocates help to finish in time, which stops a hundred thousand sessions at once. It would also give pages back that the next cycle needs.
+// A packed driver decides for itself when to collect. Go would begin as late as it could, and then have every goroutine
+// that allocates wait for the collector, which stops a hundred thousand sessions for half a second. It does that near
+// GOMEMLIMIT too, so there is none. Go would also give back pages that the next cycle needs.
 
 import (
 	"context"
+	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync"
 	"sync/atomic"
 	"time"
 )
 
 const (
-	// The heap grows to heapFactor times what was live at the start. Caches grow too, so it always has room for leastFactor times what is live now.
-	heapFactor, leastFactor = 2.3, 1.5
-	leastGarbage            = 512 << 20
-	// limitShare of GOMEMLIMIT is below the point at which Go would collect by itself.
-	limitShare    = 0.75
+	// heapPerSession is about twice what one of a region's keeps.
+	heapPerSession = 40 << 10
+	leastHeap      = 512 << 20
+	// Sessions that keep more get a heap of leastFactor times what is live.
+	leastFactor   = 1.5
 	heapLookEvery = 50 * time.Millisecond
 )
 
 // A collector collects a process's garbage, with no help from its other goroutines.
 type collector struct {
-	ceiling   float64 // in bytes
-	next      float64 // the size of the heap at which it collects
 	isRunning atomic.Bool
-	percent   int // GOGC, for afterwards
+
+	mu      sync.Mutex
+	ceiling float64 // in bytes
+	next    float64 // the size of the heap at which it collects
 }
 
-// prepare follows a collection, and turns Go's own off. It touches the pages that the run will fill with garbage, since in a virtual
-// machine a fresh gigabyte can take seconds. The first cycle is shorter by a share, so that drivers that start together do not collect together.
-func (c *collector) prepare(share float64) {
-	c.percent = debug.SetGCPercent(-1)
-	live := readBytes("/gc/heap/live:bytes")
-	c.ceiling = min(max(heapFactor*live, live+leastGarbage), limitShare*float64(debug.SetMemoryLimit(-1)))
-	makeGarbage((c.ceiling - heapBytes()) * 1.1) // some more is made while it collects
-	runtime.GC()
-	c.next = c.ceiling - share*(c.ceiling-live)
-}
-
-// run collects until ctx ends, and then leaves that to Go again. It does nothing unless it has been prepared.
-func (c *collector) run(ctx context.Context) {
-	if c.ceiling == 0 {
-		return
-	}
-	defer debug.SetGCPercent(c.percent)
-	for sleep(ctx, heapLookEvery) {
-		if heapBytes() < c.next {
-			continue
+// start turns Go's own collections off, and collects in their place until ctx ends.
+func (c *collector) start(ctx context.Context, sessions int) {
+	c.ceiling = float64(max(sessions*heapPerSession, leastHeap))
+	c.next = c.ceiling
+	percent, limit := debug.SetGCPercent(-1), debug.SetMemoryLimit(math.MaxInt64)
+	go func() {
+		for sleep(ctx, heapLookEvery) {
+			c.collectIfDue()
 		}
-		c.isRunning.Store(true)
-		runtime.GC()
-		c.isRunning.Store(false)
-		c.next = max(c.ceiling, leastFactor*readBytes("/gc/heap/live:bytes"))
+		debug.SetGCPercent(percent)
+		debug.SetMemoryLimit(limit)
+	}()
+}
+
+func (c *collector) collectIfDue() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if heapBytes() >= c.next {
+		c.collect()
 	}
+}
+
+func (c *collector) collect() {
+	c.isRunning.Store(true)
+	runtime.GC()
+	c.isRunning.Store(false)
+	c.next = max(c.ceiling, leastFactor*readBytes("/gc/heap/live:bytes"))
+}
+
+// prepare touches the pages that the run will fill with garbage, since in a virtual machine a fresh gigabyte can take seconds.
+// It then fills a share of them, so that drivers that start together do not collect together.
+func (c *collector) prepare(share float64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	makeGarbage(c.next - heapBytes())
+	c.collect()
+	makeGarbage(share * (c.next - heapBytes()))
 }
 
 // rawSleep is the function, for a goroutine that has woken others. During a collection no thread is idle, to take them from this one.

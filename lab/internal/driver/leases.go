@@ -130,13 +130,14 @@ func (sh *Shard) Settle(ctx context.Context) {
 	const large, sample, patience = 2000, 200, 30 * time.Second
 	// The run can now use the pages that logging in took. This also teaches Go
 	// how large a new stack should be, or each KeepAlive would have to grow one.
-	runtime.GC()
 	sessions, lease := liveSessions(sh.groups), sh.System.Timeouts(0).Cache
+	if len(sessions) >= large && sh.System.Traits().Packed {
+		sh.collector.prepare(float64(sh.Shard) / float64(sh.Shards))
+	} else {
+		runtime.GC()
+	}
 	if len(sessions) < large {
 		return
-	}
-	if sh.System.Traits().Packed {
-		sh.collector.prepare(float64(sh.Shard) / float64(sh.Shards))
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()

@@ -41,6 +41,7 @@ type session struct {
 
 	ephemeral string
 	watches   []*watch
+	listed    *recordedListing // it is used only within the steps of a packed session
 
 	// ctx is that of its operations. It ends if the session crashes.
 	ctx    context.Context

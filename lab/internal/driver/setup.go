@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/lab/internal/figures"
 	"github.com/tallowmere/bastion/lab/internal/history"
@@ -71,11 +73,23 @@ func Setup(ctx context.Context, cfg Config, report func(format string, args ...a
 			return nil, while("creating locks", err)
 		}
 	}
-	for _, name := range workload.Names(d.w.Filesets) {
-		report("creating %d files of %s", d.w.Filesets[name].Count, name)
-		if err := d.makeFiles(ctx, helperSessions, name); err != nil {
-			return nil, while("creating files", err)
-		}
+	filesets, atOnce := workload.Names(d.w.Filesets), 1
+	if d.Batched {
+		atOnce = 2 // large files wait for the disks, and small ones for the master
+	}
+	creating, creatingCtx := errgroup.WithContext(ctx)
+	creating.SetLimit(atOnce)
+	for _, name := range filesets {
+		creating.Go(func() error {
+			if err := creatingCtx.Err(); err != nil {
+				return err
+			}
+			report("creating %d files of %s", d.w.Filesets[name].Count, name)
+			return d.makeFiles(creatingCtx, helperSessions, name)
+		})
+	}
+	if err := creating.Wait(); err != nil {
+		return nil, while("creating files", err)
 	}
 	err = helperSessions.close(ctx)
 	return d.finish(0), err

@@ -56,6 +56,9 @@ func NewShard(cfg Config) (*Shard, error) {
 
 // Open opens the sessions, with their ephemeral files, their watches and full caches.
 func (sh *Shard) Open(ctx context.Context) (err error) {
+	if sh.System.Traits().Packed {
+		sh.collector.start(sh.working, sh.w.Sessions()/sh.Shards)
+	}
 	if sh.Shards > 1 && NeedsBoard(sh.w) {
 		if err := sh.grantBoard.connect(ctx, sh.Board, sh.Shard, sh.Shards); err != nil {
 			return err
@@ -121,7 +124,6 @@ func (sh *Shard) play(ctx context.Context) error {
 	var players sync.WaitGroup
 	players.Go(func() { sh.playEvents(ctx) })
 	players.Go(func() { sh.measure(ctx) })
-	players.Go(func() { sh.collector.run(running) })
 	players.Go(func() { sh.watchLeases(running) })
 	for _, g := range sh.groups {
 		players.Go(func() { sh.churn(running, g) })

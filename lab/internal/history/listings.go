@@ -22,8 +22,8 @@ type listed struct {
 
 var texts = sync.Pool{New: func() any { return new([]byte) }}
 
-// Listing records the names that a directory was found to hold.
-func (r *Recorder) Listing(c Call, dir string, version uint64, names iter.Seq[string]) {
+// Listing records the names that a directory was found to hold, and returns what stands for them.
+func (r *Recorder) Listing(c Call, dir string, version uint64, names iter.Seq[string]) Value {
 	room := texts.Get().(*[]byte)
 	defer texts.Put(room)
 	text := (*room)[:0]
@@ -43,6 +43,18 @@ func (r *Recorder) Listing(c Call, dir string, version uint64, names iter.Seq[st
 		i = len(s.Listings)
 		s.listings[key] = i
 		s.Listings = append(s.Listings, l)
+	}
+	s.Listings[i].add(c)
+	return v
+}
+
+// RepeatListing records another call that found what Listing has recorded.
+func (r *Recorder) RepeatListing(c Call, dir string, v Value) {
+	s := r.lock(dir)
+	defer s.Unlock()
+	i, seen := s.listings[answerKey{dir, Read, v}]
+	if !seen {
+		panic("history: a listing of " + dir + " is repeated that was never recorded")
 	}
 	s.Listings[i].add(c)
 }

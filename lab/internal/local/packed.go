@@ -80,15 +80,11 @@ func (r *run) hostProxies(driver int, s *shard) (args []string) {
 	return args
 }
 
-// packedRuntime is driverRuntime for drivers whose sessions take much of the machine's memory. The replicas have their files by now.
+// packedRuntime is driverRuntime for packed drivers, which schedule their own collections.
 //
 // While it collects, a driver needs about twice its usual CPU, and more for the collector. With too few threads for that its caches lapse.
 func (r *run) packedRuntime() []string {
-	const threads, memoryShare = 8, 0.7
+	const threads = 8
 	debug.FreeOSMemory() // the set-up has left gigabytes
-	settings := []string{fmt.Sprint("GOMAXPROCS=", min(runtime.GOMAXPROCS(0), threads)), "GOGC=130"}
-	if room := freeMemory() * memoryShare / float64(r.Shards); !math.IsInf(room, 1) {
-		settings = append(settings, fmt.Sprint("GOMEMLIMIT=", int64(room)))
-	}
-	return settings
+	return []string{fmt.Sprint("GOMAXPROCS=", min(runtime.GOMAXPROCS(0), threads))}
 }

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/session"
 	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/lab/internal/history"
@@ -21,7 +22,7 @@ func (c *client) DeferHits(hitsUntil *atomic.Int64, user system.HitDeferrer) {
 
 func (c *client) publishHitsUntil() {
 	var until history.Time
-	if c.core.IsCacheValid() && c.core.SafeUntil() != 0 {
+	if c.core.AreWatchedValid() && c.core.SafeUntil() != 0 {
 		until = timeOf(c.core.CacheUntil())
 	}
 	c.publish(until)
@@ -86,10 +87,12 @@ func (c *cache) Read(path string, began history.Time) (system.File, bool) {
 }
 
 // List implements system.Cache.
-func (c *cache) List(dir string, began history.Time) (uint64, iter.Seq[string], bool) {
+func (c *cache) List(dir string, began history.Time) (system.Listing, bool) {
 	a := c.core.CachedUnderLease(instantOf(began), name.Listing(dir), false)
-	if a == nil {
-		return 0, nil, false
-	}
-	return a.Version, namesOf(a), true
+	return listing{a}, a != nil
 }
+
+type listing struct{ answer *session.Answer }
+
+func (l listing) Version() uint64         { return l.answer.Version }
+func (l listing) Names() iter.Seq[string] { return namesOf(l.answer) }

@@ -32,7 +32,13 @@ type HitDeferrer interface {
 // A Cache answers reads that began a while ago, if it can without asking.
 type Cache interface {
 	Read(path string, began history.Time) (_ File, isHit bool)
-	List(dir string, began history.Time) (version uint64, names iter.Seq[string], isHit bool)
+	List(dir string, began history.Time) (_ Listing, isHit bool)
+}
+
+// A Listing never changes. Two are equal only if they are one and the same in memory.
+type Listing interface {
+	Version() uint64
+	Names() iter.Seq[string]
 }
 
 // A BatchWriter is a Session that can write several files as one change.
