@@ -33,6 +33,13 @@ type Status struct {
 	Refusals []string
 	// Succession says when and why the master took over from another. It is empty for a cell's first.
 	Succession string
+	Tolerance  *Tolerance // nil unless a master has given it
+}
+
+// A Tolerance is what a cell's voters can take, as it was founded.
+type Tolerance struct {
+	BadDisks     int // how many may be old, empty or copied at once
+	SilentVoters int // how many may be missing after a power cut, with no need for an operator
 }
 
 // ProxyStatus is one proxy's part of a Status. It may be a second old, and a
@@ -139,6 +146,9 @@ func fetchStatus(ctx context.Context, conn *wire.Conn, welcome *pb.Welcome) (Sta
 	s := f.Replies[0].Status
 	status := Status{Cell: welcome.Cell, Master: s.Master, Epoch: s.Epoch, Sessions: s.Sessions, Spare: int(s.Spare), Version: int(s.Version), Refusals: s.Refusals}
 	status.Succession = s.Succession
+	if t := s.Tolerance; t != nil {
+		status.Tolerance = &Tolerance{BadDisks: int(t.BadDisks), SilentVoters: int(t.SilentVoters)}
+	}
 	if id := welcome.CellId; id != 0 {
 		status.CellID = pb.CellID(id)
 		status.AddressID = pb.CellID(address.LastingID(welcome))

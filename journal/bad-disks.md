@@ -1,6 +1,6 @@
 # A declared number of bad disks, and replicas that refill
 
-**All of this is in [the model](../model/identity). Dropping a state has since been [built](refilling.md), and the rest has not.** Files without a directory are in `internal/core/consensus`.
+All of this is in [the model](../model/identity), and has since been built: see [refilling](refilling.md), and [below](#as-built). Files without a directory are in `internal/core/consensus`.
 
 | question | answer |
 |---|---|
@@ -70,6 +70,17 @@ Forbidding silence during every announcement would be simpler, but needs the sam
 - How many disks are known to be bad, and a warning when that reaches N. Beyond N nothing is promised.
 - With no master (`explainCensus`): how many more must answer, and of whom. It must not advise a vouch when S covers the silent.
 - In a refusal (`overlapError`): the number from rule 5.
+
+### As built
+
+`baddisks.go` has the five rules, and with any declared N also [the rule for empty disks](#an-empty-disk-of-three). So `--bad-disks 1` wins that case back for a cell of three, and the default is as it was.
+The searches of declared cells that destroy images now have `-wideword`, as the code does.
+
+- Nobody may be silent before the log's first stamp, since until then changes are not announced.
+- A candidate does not wait for a silent voter's possible refusal. That would help only if N was too low, and takes a timer.
+- A past keeps its size, and yields to a later one only if that is no smaller. Without that, five that shrink to three forgot at once that they had been five: the old rule kept no past of which the new voters were a subset.
+- An empty disk need never be counted as silent: wherever S is above 0, it counts anyway.
+- The simulator of whole cells founds no such cell. The storms of `consensus` do.
 
 ## An empty disk of three
 

@@ -230,7 +230,7 @@ longest leases that the old cell could have granted: writes wait 8 seconds, and 
 		},
 	}
 	identityFlags(cmd, &cfg)
-	requireProofFlag(cmd, &cfg)
+	foundingFlags(cmd, &cfg)
 	cmd.Flags().Uint64Var(&how.Incarnation, "incarnation", 0, "a `number` above that of the backup and of every earlier restore")
 	cmd.Flags().BoolVar(&how.Replace, "replace", false, "take the place of the backup's cell, which must have stopped for good: its id leads to the new one, which halts it if it returns")
 	cmd.Flags().BoolVar(&asCopy, "as-copy", false, "make a separate cell, as for a rehearsal: the old one may go on serving, and its id does not lead to the copy")

@@ -54,6 +54,7 @@ the same directory finds the data again.`,
 	// --zookeeper gains a cell that ZooKeeper's clients can use. It is off because it takes a port for each
 	// process. Turn it on to try a program that was written for ZooKeeper. See journal/zookeeper-front.md.
 	flags.BoolVar(&cfg.ZooKeeper, "zookeeper", false, "also speak ZooKeeper's protocol, on a port of each process")
+	badDisksFlag(cmd, &cfg.BadDisks)
 	flags.AddFlagSet(timing)
 	return cmd
 }

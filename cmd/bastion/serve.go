@@ -1,7 +1,9 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -43,9 +45,22 @@ func identityFlags(cmd *cobra.Command, cfg *replica.Config) {
 	require(cmd, "cell-name", "name", "members", "data")
 }
 
-// requireProofFlag is for init and restore. consensus.FoundOptions says what it gains, why it is off, and when to turn it on.
-func requireProofFlag(cmd *cobra.Command, cfg *replica.Config) {
+// foundingFlags are for init and restore. consensus.FoundOptions says what each gains, why it is off, and when to turn it on.
+func foundingFlags(cmd *cobra.Command, cfg *replica.Config) {
+	badDisksFlag(cmd, &cfg.BadDisks)
 	cmd.Flags().BoolVar(&cfg.RequireProof, "require-proof", false, "need 'bastion vouch' at the first start and after every power cut; in return, trust no wall clock")
+}
+
+func badDisksFlag(cmd *cobra.Command, badDisks **int) {
+	const usage = "allow for only `N` old or empty disks at once; in return, a power cut needs no operator while N and the missing voters are a minority (default: the largest minority)"
+	cmd.Flags().Func("bad-disks", usage, func(text string) error {
+		n, err := strconv.ParseUint(text, 10, 8)
+		if err != nil {
+			return errors.New("give a number of disks, such as 1")
+		}
+		*badDisks = new(int(n))
+		return nil
+	})
 }
 
 func require(cmd *cobra.Command, flags ...string) {
@@ -102,7 +117,7 @@ catches up from the others before it votes.`,
 		},
 	}
 	identityFlags(cmd, &cfg)
-	requireProofFlag(cmd, &cfg)
+	foundingFlags(cmd, &cfg)
 	return cmd
 }
 

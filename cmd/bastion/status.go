@@ -33,6 +33,12 @@ type cellStatus struct {
 
 	Zones          []zoneStatus  `json:"zones,omitempty"`
 	MissingProxies []proxyStatus `json:"missing_proxies,omitempty"`
+	Tolerance      *tolerance    `json:"tolerance,omitempty"`
+}
+
+type tolerance struct {
+	BadDisks     int `json:"bad_disks"`
+	SilentVoters int `json:"silent_voters"`
 }
 
 type zoneStatus struct {
@@ -64,7 +70,7 @@ type replicaStatus struct {
 }
 
 func cellStatusOf(s bastion.Status) cellStatus {
-	out := cellStatus{s.Cell, s.CellID, s.Master, s.Epoch, s.Sessions, []replicaStatus{}, []proxyStatus{}, s.Spare, s.Version, s.Refusals, s.Succession, addressOf(s), nil, nil}
+	out := cellStatus{s.Cell, s.CellID, s.Master, s.Epoch, s.Sessions, []replicaStatus{}, []proxyStatus{}, s.Spare, s.Version, s.Refusals, s.Succession, addressOf(s), nil, nil, (*tolerance)(s.Tolerance)}
 	for _, r := range s.Replicas {
 		out.Replicas = append(out.Replicas, replicaStatus{r.Name, r.Addr, r.State, r.Applied, r.Detail, r.Zone, r.Release, r.OldestVersion, r.NewestVersion})
 	}
@@ -104,6 +110,9 @@ func (s cellStatus) String() string {
 	}
 	if s.Address != "" {
 		summary += "\naddress: " + s.Address
+	}
+	if t := s.Tolerance; t != nil {
+		summary += fmt.Sprintf("\nbad disks allowed for: %d; voters that may be missing after a power cut: %d", t.BadDisks, t.SilentVoters)
 	}
 	rows := []string{"REPLICA\tADDRESS\tSTATE\tAPPLIED\tSUPPORTS\t"}
 	for _, r := range s.Replicas {

@@ -1225,9 +1225,11 @@ type PeerFounding struct {
 	// Each founder's random number, in order of name; zero if not yet known.
 	Nonces []uint64 `protobuf:"fixed64,2,rep,packed,name=nonces,proto3" json:"nonces,omitempty"`
 	// The most bad disks that the cell will ever allow for. Zero means half the number of founders, rounded down.
-	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// From cell version 8: one more than the bad disks that the founders declared, or zero if they declared none.
+	TooManyBadDisks uint32 `protobuf:"varint,4,opt,name=too_many_bad_disks,json=tooManyBadDisks,proto3" json:"too_many_bad_disks,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PeerFounding) Reset() {
@@ -1277,6 +1279,13 @@ func (x *PeerFounding) GetNonces() []uint64 {
 func (x *PeerFounding) GetLimit() uint32 {
 	if x != nil {
 		return x.Limit
+	}
+	return 0
+}
+
+func (x *PeerFounding) GetTooManyBadDisks() uint32 {
+	if x != nil {
+		return x.TooManyBadDisks
 	}
 	return 0
 }
@@ -1583,7 +1592,9 @@ type PeerStamp struct {
 	// The learners that the next change of membership is to make voters.
 	Joining []uint64 `protobuf:"fixed64,3,rep,packed,name=joining,proto3" json:"joining,omitempty"`
 	// On a cell's first stamp: an earlier release may have written its disks so far.
-	Undated       bool `protobuf:"varint,4,opt,name=undated,proto3" json:"undated,omitempty"`
+	Undated bool `protobuf:"varint,4,opt,name=undated,proto3" json:"undated,omitempty"`
+	// In a cell that has declared its bad disks: the next change is to fewer voters.
+	Shrinking     bool `protobuf:"varint,5,opt,name=shrinking,proto3" json:"shrinking,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1646,6 +1657,13 @@ func (x *PeerStamp) GetUndated() bool {
 	return false
 }
 
+func (x *PeerStamp) GetShrinking() bool {
+	if x != nil {
+		return x.Shrinking
+	}
+	return false
+}
+
 // A PeerHistory is what follows from a log's stamps.
 type PeerHistory struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1653,6 +1671,7 @@ type PeerHistory struct {
 	UnixNanos     int64                  `protobuf:"varint,2,opt,name=unix_nanos,json=unixNanos,proto3" json:"unix_nanos,omitempty"` // of the last; before the first, when this disk was prepared
 	Joining       []uint64               `protobuf:"fixed64,3,rep,packed,name=joining,proto3" json:"joining,omitempty"`              // of the last, unless the voters have changed since
 	Pasts         []*PeerPast            `protobuf:"bytes,4,rep,name=pasts,proto3" json:"pasts,omitempty"`
+	Shrinking     bool                   `protobuf:"varint,5,opt,name=shrinking,proto3" json:"shrinking,omitempty"` // as joining
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1715,11 +1734,19 @@ func (x *PeerHistory) GetPasts() []*PeerPast {
 	return nil
 }
 
+func (x *PeerHistory) GetShrinking() bool {
+	if x != nil {
+		return x.Shrinking
+	}
+	return false
+}
+
 // A PeerPast is a set of unsuspended voters that the cell once had, and whose logs may not have expired.
 type PeerPast struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Voters        []uint64               `protobuf:"fixed64,1,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	NanosLeft     int64                  `protobuf:"varint,2,opt,name=nanos_left,json=nanosLeft,proto3" json:"nanos_left,omitempty"` // zero if they never do
+	Size          uint32                 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`                            // with the suspended; only in a cell that has declared its bad disks
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1764,6 +1791,13 @@ func (x *PeerPast) GetVoters() []uint64 {
 func (x *PeerPast) GetNanosLeft() int64 {
 	if x != nil {
 		return x.NanosLeft
+	}
+	return 0
+}
+
+func (x *PeerPast) GetSize() uint32 {
+	if x != nil {
+		return x.Size
 	}
 	return 0
 }
@@ -2112,12 +2146,13 @@ const file_peer_proto_rawDesc = "" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x18\n" +
 	"\alearner\x18\x03 \x01(\bR\alearner\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\x06R\x02id\x12\x1a\n" +
-	"\breplaces\x18\x05 \x01(\tR\breplaces\"]\n" +
+	"\breplaces\x18\x05 \x01(\tR\breplaces\"\x8a\x01\n" +
 	"\fPeerFounding\x12\x1f\n" +
 	"\vconfig_hash\x18\x01 \x01(\x06R\n" +
 	"configHash\x12\x16\n" +
 	"\x06nonces\x18\x02 \x03(\x06R\x06nonces\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"\x87\x01\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12+\n" +
+	"\x12too_many_bad_disks\x18\x04 \x01(\rR\x0ftooManyBadDisks\"\x87\x01\n" +
 	"\rPeerAdmission\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\x06R\x06member\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x14\n" +
@@ -2140,23 +2175,26 @@ const file_peer_proto_rawDesc = "" +
 	"\tPeerLease\x12\x14\n" +
 	"\x05nanos\x18\x01 \x01(\x03R\x05nanos\x12\x1a\n" +
 	"\breleased\x18\x02 \x01(\bR\breleased\x12\x12\n" +
-	"\x04note\x18\x03 \x01(\fR\x04noteJ\x04\b\x0f\x10\x10\"\x89\x01\n" +
+	"\x04note\x18\x03 \x01(\fR\x04noteJ\x04\b\x0f\x10\x10\"\xa7\x01\n" +
 	"\tPeerStamp\x12\x1d\n" +
 	"\n" +
 	"unix_nanos\x18\x01 \x01(\x03R\tunixNanos\x12#\n" +
 	"\relapsed_nanos\x18\x02 \x01(\x03R\felapsedNanos\x12\x18\n" +
 	"\ajoining\x18\x03 \x03(\x06R\ajoining\x12\x18\n" +
-	"\aundated\x18\x04 \x01(\bR\aundatedJ\x04\b\x0f\x10\x10\"\x88\x01\n" +
+	"\aundated\x18\x04 \x01(\bR\aundated\x12\x1c\n" +
+	"\tshrinking\x18\x05 \x01(\bR\tshrinkingJ\x04\b\x0f\x10\x10\"\xa6\x01\n" +
 	"\vPeerHistory\x12\x14\n" +
 	"\x05begun\x18\x01 \x01(\bR\x05begun\x12\x1d\n" +
 	"\n" +
 	"unix_nanos\x18\x02 \x01(\x03R\tunixNanos\x12\x18\n" +
 	"\ajoining\x18\x03 \x03(\x06R\ajoining\x12*\n" +
-	"\x05pasts\x18\x04 \x03(\v2\x14.bastion.v1.PeerPastR\x05pasts\"A\n" +
+	"\x05pasts\x18\x04 \x03(\v2\x14.bastion.v1.PeerPastR\x05pasts\x12\x1c\n" +
+	"\tshrinking\x18\x05 \x01(\bR\tshrinking\"U\n" +
 	"\bPeerPast\x12\x16\n" +
 	"\x06voters\x18\x01 \x03(\x06R\x06voters\x12\x1d\n" +
 	"\n" +
-	"nanos_left\x18\x02 \x01(\x03R\tnanosLeft\"\x96\x03\n" +
+	"nanos_left\x18\x02 \x01(\x03R\tnanosLeft\x12\x12\n" +
+	"\x04size\x18\x03 \x01(\rR\x04size\"\x96\x03\n" +
 	"\fPeerPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12:\n" +

@@ -3240,6 +3240,7 @@ type CellStatus struct {
 	FitVoters        []string               `protobuf:"bytes,71,rep,name=fit_voters,json=fitVoters,proto3" json:"fit_voters,omitempty"`                              // the master's
 	SurvivableLosses []uint32               `protobuf:"varint,72,rep,packed,name=survivable_losses,json=survivableLosses,proto3" json:"survivable_losses,omitempty"` // the master's
 	MissingProxies   []*ProxyStatus         `protobuf:"bytes,73,rep,name=missing_proxies,json=missingProxies,proto3" json:"missing_proxies,omitempty"`               // from cell version 8: those that it lists and does not hear, unless they were stopped on purpose
+	Tolerance        *Tolerance             `protobuf:"bytes,74,opt,name=tolerance,proto3" json:"tolerance,omitempty"`                                               // the master's
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -3358,6 +3359,66 @@ func (x *CellStatus) GetMissingProxies() []*ProxyStatus {
 	return nil
 }
 
+func (x *CellStatus) GetTolerance() *Tolerance {
+	if x != nil {
+		return x.Tolerance
+	}
+	return nil
+}
+
+// A Tolerance is what a cell's voters can take.
+type Tolerance struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BadDisks      uint32                 `protobuf:"varint,1,opt,name=bad_disks,json=badDisks,proto3" json:"bad_disks,omitempty"`             // how many may be old, empty or copied at once
+	SilentVoters  uint32                 `protobuf:"varint,2,opt,name=silent_voters,json=silentVoters,proto3" json:"silent_voters,omitempty"` // how many may be missing after a power cut, besides the suspended
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tolerance) Reset() {
+	*x = Tolerance{}
+	mi := &file_request_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tolerance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tolerance) ProtoMessage() {}
+
+func (x *Tolerance) ProtoReflect() protoreflect.Message {
+	mi := &file_request_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tolerance.ProtoReflect.Descriptor instead.
+func (*Tolerance) Descriptor() ([]byte, []int) {
+	return file_request_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *Tolerance) GetBadDisks() uint32 {
+	if x != nil {
+		return x.BadDisks
+	}
+	return 0
+}
+
+func (x *Tolerance) GetSilentVoters() uint32 {
+	if x != nil {
+		return x.SilentVoters
+	}
+	return 0
+}
+
 // ProxyStatus is what a proxy that stands alone says of itself.
 type ProxyStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3373,7 +3434,7 @@ type ProxyStatus struct {
 
 func (x *ProxyStatus) Reset() {
 	*x = ProxyStatus{}
-	mi := &file_request_proto_msgTypes[36]
+	mi := &file_request_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3385,7 +3446,7 @@ func (x *ProxyStatus) String() string {
 func (*ProxyStatus) ProtoMessage() {}
 
 func (x *ProxyStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[36]
+	mi := &file_request_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3398,7 +3459,7 @@ func (x *ProxyStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProxyStatus.ProtoReflect.Descriptor instead.
 func (*ProxyStatus) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{36}
+	return file_request_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ProxyStatus) GetAddr() string {
@@ -3461,15 +3522,16 @@ type ReplicaStatus struct {
 	Zone       string                 `protobuf:"bytes,70,opt,name=zone,proto3" json:"zone,omitempty"`                            // empty if it names none
 	FitVoters  []string               `protobuf:"bytes,71,rep,name=fit_voters,json=fitVoters,proto3" json:"fit_voters,omitempty"` // while it is master: those that spare counts
 	// While some of those cannot hear each other: the losses of over spare of them that the cell would survive. Bit i stands for fit_voters[i].
-	SurvivableLosses []uint32 `protobuf:"varint,72,rep,packed,name=survivable_losses,json=survivableLosses,proto3" json:"survivable_losses,omitempty"`
-	Run              uint64   `protobuf:"fixed64,49,opt,name=run,proto3" json:"run,omitempty"` // drawn when its process started
+	SurvivableLosses []uint32   `protobuf:"varint,72,rep,packed,name=survivable_losses,json=survivableLosses,proto3" json:"survivable_losses,omitempty"`
+	Tolerance        *Tolerance `protobuf:"bytes,74,opt,name=tolerance,proto3" json:"tolerance,omitempty"` // while it is master
+	Run              uint64     `protobuf:"fixed64,49,opt,name=run,proto3" json:"run,omitempty"`           // drawn when its process started
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_request_proto_msgTypes[37]
+	mi := &file_request_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3481,7 +3543,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[37]
+	mi := &file_request_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3494,7 +3556,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{37}
+	return file_request_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ReplicaStatus) GetName() string {
@@ -3609,6 +3671,13 @@ func (x *ReplicaStatus) GetSurvivableLosses() []uint32 {
 	return nil
 }
 
+func (x *ReplicaStatus) GetTolerance() *Tolerance {
+	if x != nil {
+		return x.Tolerance
+	}
+	return nil
+}
+
 func (x *ReplicaStatus) GetRun() uint64 {
 	if x != nil {
 		return x.Run
@@ -3628,7 +3697,7 @@ type Program struct {
 
 func (x *Program) Reset() {
 	*x = Program{}
-	mi := &file_request_proto_msgTypes[38]
+	mi := &file_request_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3640,7 +3709,7 @@ func (x *Program) String() string {
 func (*Program) ProtoMessage() {}
 
 func (x *Program) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[38]
+	mi := &file_request_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3653,7 +3722,7 @@ func (x *Program) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Program.ProtoReflect.Descriptor instead.
 func (*Program) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{38}
+	return file_request_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Program) GetRelease() string {
@@ -3688,7 +3757,7 @@ type Revalidate_Entry struct {
 
 func (x *Revalidate_Entry) Reset() {
 	*x = Revalidate_Entry{}
-	mi := &file_request_proto_msgTypes[39]
+	mi := &file_request_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3700,7 +3769,7 @@ func (x *Revalidate_Entry) String() string {
 func (*Revalidate_Entry) ProtoMessage() {}
 
 func (x *Revalidate_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[39]
+	mi := &file_request_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3749,7 +3818,7 @@ type LockInfo_Claim struct {
 
 func (x *LockInfo_Claim) Reset() {
 	*x = LockInfo_Claim{}
-	mi := &file_request_proto_msgTypes[40]
+	mi := &file_request_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3761,7 +3830,7 @@ func (x *LockInfo_Claim) String() string {
 func (*LockInfo_Claim) ProtoMessage() {}
 
 func (x *LockInfo_Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[40]
+	mi := &file_request_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4116,7 +4185,7 @@ const file_request_proto_rawDesc = "" +
 	"\x05files\x18\x04 \x01(\x04R\x05files\x12\x1a\n" +
 	"\bsessions\x18\x05 \x01(\x04R\bsessions\x12\x1c\n" +
 	"\tinterests\x18\x06 \x01(\x04R\tinterests\x12.\n" +
-	"\x06staged\x18\a \x03(\v2\x16.bastion.v1.StagedTreeR\x06staged\"\xba\x03\n" +
+	"\x06staged\x18\a \x03(\v2\x16.bastion.v1.StagedTreeR\x06staged\"\xef\x03\n" +
 	"\n" +
 	"CellStatus\x12\x16\n" +
 	"\x06master\x18\x01 \x01(\tR\x06master\x12\x14\n" +
@@ -4133,14 +4202,18 @@ const file_request_proto_rawDesc = "" +
 	"\n" +
 	"fit_voters\x18G \x03(\tR\tfitVoters\x12+\n" +
 	"\x11survivable_losses\x18H \x03(\rR\x10survivableLosses\x12@\n" +
-	"\x0fmissing_proxies\x18I \x03(\v2\x17.bastion.v1.ProxyStatusR\x0emissingProxies\"\x89\x01\n" +
+	"\x0fmissing_proxies\x18I \x03(\v2\x17.bastion.v1.ProxyStatusR\x0emissingProxies\x123\n" +
+	"\ttolerance\x18J \x01(\v2\x15.bastion.v1.ToleranceR\ttolerance\"M\n" +
+	"\tTolerance\x12\x1b\n" +
+	"\tbad_disks\x18\x01 \x01(\rR\bbadDisks\x12#\n" +
+	"\rsilent_voters\x18\x02 \x01(\rR\fsilentVoters\"\x89\x01\n" +
 	"\vProxyStatus\x12\x12\n" +
 	"\x04addr\x18\x01 \x01(\tR\x04addr\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x18\n" +
 	"\aclients\x18\x03 \x01(\rR\aclients\x12\x12\n" +
 	"\x04zone\x18F \x01(\tR\x04zone\x12\x10\n" +
 	"\x03via\x18( \x01(\tR\x03via\x12\x10\n" +
-	"\x03run\x181 \x01(\x06R\x03run\"\xdb\x03\n" +
+	"\x03run\x181 \x01(\x06R\x03run\"\x90\x04\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x14\n" +
@@ -4160,7 +4233,8 @@ const file_request_proto_rawDesc = "" +
 	"\x04zone\x18F \x01(\tR\x04zone\x12\x1d\n" +
 	"\n" +
 	"fit_voters\x18G \x03(\tR\tfitVoters\x12+\n" +
-	"\x11survivable_losses\x18H \x03(\rR\x10survivableLosses\x12\x10\n" +
+	"\x11survivable_losses\x18H \x03(\rR\x10survivableLosses\x123\n" +
+	"\ttolerance\x18J \x01(\v2\x15.bastion.v1.ToleranceR\ttolerance\x12\x10\n" +
 	"\x03run\x181 \x01(\x06R\x03run\"q\n" +
 	"\aProgram\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12%\n" +
@@ -4211,7 +4285,7 @@ func file_request_proto_rawDescGZIP() []byte {
 }
 
 var file_request_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_request_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_request_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_request_proto_goTypes = []any{
 	(Code)(0),                // 0: bastion.v1.Code
 	(Principal_Role)(0),      // 1: bastion.v1.Principal.Role
@@ -4253,17 +4327,18 @@ var file_request_proto_goTypes = []any{
 	(*StagedTree)(nil),       // 37: bastion.v1.StagedTree
 	(*Usage)(nil),            // 38: bastion.v1.Usage
 	(*CellStatus)(nil),       // 39: bastion.v1.CellStatus
-	(*ProxyStatus)(nil),      // 40: bastion.v1.ProxyStatus
-	(*ReplicaStatus)(nil),    // 41: bastion.v1.ReplicaStatus
-	(*Program)(nil),          // 42: bastion.v1.Program
-	(*Revalidate_Entry)(nil), // 43: bastion.v1.Revalidate.Entry
-	(*LockInfo_Claim)(nil),   // 44: bastion.v1.LockInfo.Claim
-	(*Question)(nil),         // 45: bastion.v1.Question
-	(*HistoryQuery)(nil),     // 46: bastion.v1.HistoryQuery
-	(*ZKCall)(nil),           // 47: bastion.v1.ZKCall
-	(*Diagnostics)(nil),      // 48: bastion.v1.Diagnostics
-	(*HistoryPage)(nil),      // 49: bastion.v1.HistoryPage
-	(*ZKReply)(nil),          // 50: bastion.v1.ZKReply
+	(*Tolerance)(nil),        // 40: bastion.v1.Tolerance
+	(*ProxyStatus)(nil),      // 41: bastion.v1.ProxyStatus
+	(*ReplicaStatus)(nil),    // 42: bastion.v1.ReplicaStatus
+	(*Program)(nil),          // 43: bastion.v1.Program
+	(*Revalidate_Entry)(nil), // 44: bastion.v1.Revalidate.Entry
+	(*LockInfo_Claim)(nil),   // 45: bastion.v1.LockInfo.Claim
+	(*Question)(nil),         // 46: bastion.v1.Question
+	(*HistoryQuery)(nil),     // 47: bastion.v1.HistoryQuery
+	(*ZKCall)(nil),           // 48: bastion.v1.ZKCall
+	(*Diagnostics)(nil),      // 49: bastion.v1.Diagnostics
+	(*HistoryPage)(nil),      // 50: bastion.v1.HistoryPage
+	(*ZKReply)(nil),          // 51: bastion.v1.ZKReply
 }
 var file_request_proto_depIdxs = []int32{
 	8,  // 0: bastion.v1.Request.open:type_name -> bastion.v1.Open
@@ -4272,25 +4347,25 @@ var file_request_proto_depIdxs = []int32{
 	31, // 3: bastion.v1.Request.await:type_name -> bastion.v1.Await
 	32, // 4: bastion.v1.Request.check:type_name -> bastion.v1.Sequencer
 	33, // 5: bastion.v1.Request.inspect:type_name -> bastion.v1.Inspect
-	45, // 6: bastion.v1.Request.question:type_name -> bastion.v1.Question
+	46, // 6: bastion.v1.Request.question:type_name -> bastion.v1.Question
 	36, // 7: bastion.v1.Request.usage:type_name -> bastion.v1.UsageQuery
 	21, // 8: bastion.v1.Request.revalidate:type_name -> bastion.v1.Revalidate
 	23, // 9: bastion.v1.Request.forgets:type_name -> bastion.v1.Forget
 	16, // 10: bastion.v1.Request.feed:type_name -> bastion.v1.Feed
-	46, // 11: bastion.v1.Request.history:type_name -> bastion.v1.HistoryQuery
-	47, // 12: bastion.v1.Request.zk_read:type_name -> bastion.v1.ZKCall
+	47, // 11: bastion.v1.Request.history:type_name -> bastion.v1.HistoryQuery
+	48, // 12: bastion.v1.Request.zk_read:type_name -> bastion.v1.ZKCall
 	6,  // 13: bastion.v1.Reply.error:type_name -> bastion.v1.Error
 	9,  // 14: bastion.v1.Reply.opened:type_name -> bastion.v1.Opened
 	13, // 15: bastion.v1.Reply.answer:type_name -> bastion.v1.Answer
 	32, // 16: bastion.v1.Reply.grant:type_name -> bastion.v1.Sequencer
 	34, // 17: bastion.v1.Reply.lock:type_name -> bastion.v1.LockInfo
 	39, // 18: bastion.v1.Reply.status:type_name -> bastion.v1.CellStatus
-	48, // 19: bastion.v1.Reply.diagnostics:type_name -> bastion.v1.Diagnostics
+	49, // 19: bastion.v1.Reply.diagnostics:type_name -> bastion.v1.Diagnostics
 	38, // 20: bastion.v1.Reply.usage:type_name -> bastion.v1.Usage
 	22, // 21: bastion.v1.Reply.revalidated:type_name -> bastion.v1.Revalidated
 	17, // 22: bastion.v1.Reply.feed:type_name -> bastion.v1.FeedPages
-	49, // 23: bastion.v1.Reply.history:type_name -> bastion.v1.HistoryPage
-	50, // 24: bastion.v1.Reply.zk:type_name -> bastion.v1.ZKReply
+	50, // 23: bastion.v1.Reply.history:type_name -> bastion.v1.HistoryPage
+	51, // 24: bastion.v1.Reply.zk:type_name -> bastion.v1.ZKReply
 	18, // 25: bastion.v1.Reply.zk_events:type_name -> bastion.v1.FeedPage
 	24, // 26: bastion.v1.Reply.unreadable:type_name -> bastion.v1.Stat
 	0,  // 27: bastion.v1.Error.code:type_name -> bastion.v1.Code
@@ -4308,29 +4383,31 @@ var file_request_proto_depIdxs = []int32{
 	20, // 39: bastion.v1.FeedChanges.unreadable:type_name -> bastion.v1.FeedChange
 	2,  // 40: bastion.v1.FeedChange.kind:type_name -> bastion.v1.FeedChange.Kind
 	24, // 41: bastion.v1.FeedChange.stat:type_name -> bastion.v1.Stat
-	43, // 42: bastion.v1.Revalidate.entries:type_name -> bastion.v1.Revalidate.Entry
+	44, // 42: bastion.v1.Revalidate.entries:type_name -> bastion.v1.Revalidate.Entry
 	25, // 43: bastion.v1.Stat.acl:type_name -> bastion.v1.ACL
 	28, // 44: bastion.v1.Change.txn:type_name -> bastion.v1.Txn
 	30, // 45: bastion.v1.Change.acquire:type_name -> bastion.v1.Acquire
 	35, // 46: bastion.v1.Change.quota:type_name -> bastion.v1.Quota
-	47, // 47: bastion.v1.Change.zk:type_name -> bastion.v1.ZKCall
+	48, // 47: bastion.v1.Change.zk:type_name -> bastion.v1.ZKCall
 	29, // 48: bastion.v1.Txn.ops:type_name -> bastion.v1.Op
 	3,  // 49: bastion.v1.Op.kind:type_name -> bastion.v1.Op.Kind
 	32, // 50: bastion.v1.Op.if_held:type_name -> bastion.v1.Sequencer
 	25, // 51: bastion.v1.Op.acl:type_name -> bastion.v1.ACL
-	44, // 52: bastion.v1.LockInfo.holders:type_name -> bastion.v1.LockInfo.Claim
-	44, // 53: bastion.v1.LockInfo.waiters:type_name -> bastion.v1.LockInfo.Claim
+	45, // 52: bastion.v1.LockInfo.holders:type_name -> bastion.v1.LockInfo.Claim
+	45, // 53: bastion.v1.LockInfo.waiters:type_name -> bastion.v1.LockInfo.Claim
 	35, // 54: bastion.v1.Usage.quota:type_name -> bastion.v1.Quota
 	37, // 55: bastion.v1.Usage.staged:type_name -> bastion.v1.StagedTree
-	41, // 56: bastion.v1.CellStatus.replicas:type_name -> bastion.v1.ReplicaStatus
-	40, // 57: bastion.v1.CellStatus.proxies:type_name -> bastion.v1.ProxyStatus
-	40, // 58: bastion.v1.CellStatus.missing_proxies:type_name -> bastion.v1.ProxyStatus
-	42, // 59: bastion.v1.ReplicaStatus.program:type_name -> bastion.v1.Program
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	42, // 56: bastion.v1.CellStatus.replicas:type_name -> bastion.v1.ReplicaStatus
+	41, // 57: bastion.v1.CellStatus.proxies:type_name -> bastion.v1.ProxyStatus
+	41, // 58: bastion.v1.CellStatus.missing_proxies:type_name -> bastion.v1.ProxyStatus
+	40, // 59: bastion.v1.CellStatus.tolerance:type_name -> bastion.v1.Tolerance
+	43, // 60: bastion.v1.ReplicaStatus.program:type_name -> bastion.v1.Program
+	40, // 61: bastion.v1.ReplicaStatus.tolerance:type_name -> bastion.v1.Tolerance
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_request_proto_init() }
@@ -4350,7 +4427,7 @@ func file_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_request_proto_rawDesc), len(file_request_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

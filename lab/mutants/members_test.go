@@ -27,7 +27,7 @@ func init() {
 		{"history", "only the last membership must overlap", catcher{"consensus", "TestMajorityIsReplacedWithinAWeekOnlyOnTheOperatorsWord"},
 			skip("history-historyAfter")},
 		{"history", "the overlap is one voter short", catcher{"consensus", "TestGrowthFromThreeNeedsAllThree"},
-			edit("history-overlapNeeded", "+ 1", "- 1")},
+			edit("history-overlapNeeded", " + 1", "")},
 		{"history", "a suspended voter counts toward the overlap", catcher{"consensus", "TestSurvivorOfALostZoneIsReplacedOnlyOnTheOperatorsWord"},
 			edit("history-activeVoters", "p.admissions[m.ID].isSuspension()", "false")},
 		{"history", "the voters from before version 4 are forgotten", catcher{"consensus", "TestVotersFromBeforeTheRaiseAreNeverForgotten"},

@@ -30,6 +30,7 @@ type setup struct {
 	lease, grace time.Duration
 	cache        time.Duration // 0 means cacheLease
 	size         int           // 0 means five
+	badDisks     string        // it is founded with that many, unless this is empty
 	requireProof bool          // it is founded so, and then needs a vouch to start
 	cuttable     bool          // whether cell.net stands between the replicas
 	tls          bool          // whether everybody has a certificate
@@ -85,6 +86,9 @@ func (c *cell) found() {
 	c.t.Helper()
 	for _, r := range c.replicas {
 		args := append([]string{"init"}, c.identity(r)...)
+		if c.badDisks != "" {
+			args = append(args, "--bad-disks", c.badDisks)
+		}
 		if c.requireProof {
 			args = append(args, "--require-proof")
 		}

@@ -59,6 +59,23 @@ func TestLoadThroughRestartsOfABareMajority(t *testing.T) {
 	l.finish()
 }
 
+func TestLoadThroughAPowerCutThatLeavesOneMachineDeadAndOneDiskEmpty(t *testing.T) {
+	parallel(t)
+	s := roomy
+	s.badDisks = "1"
+	c := startCell(t, s)
+	l := startLoad(c)
+	l.advance()
+	c.showsInStatus("bad disks allowed for: 1; voters that may be missing after a power cut: 1")
+	reboot(c.replicas...)
+	must(t, os.RemoveAll(c.replicas[0].data))
+	start(c.replicas[:3]...)
+	c.awaitAdvice("too few replicas can vote")
+	c.replicas[3].start()
+	l.advance()
+	l.finish()
+}
+
 func TestLoadThroughRebootOfEveryMachine(t *testing.T) {
 	parallel(t)
 	c := startCell(t, roomy)

@@ -1,7 +1,7 @@
 package main
 
-// With -declared, the cell knows the limit of -bad, as if it had been founded with that number. This is not yet built:
-// see journal/bad-disks.md.
+// With -declared, the cell knows the limit of -bad, as if it had been founded with that number. In internal/core/consensus
+// that is baddisks.go, which always has -wideword too.
 //
 //  1. Silence. The quorum of every voter may do without some, while those and the bad disks are fewer than a majority.
 //     Announced learners must all be heard, and so must every voter if a returning one is needed.

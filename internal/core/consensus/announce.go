@@ -43,7 +43,8 @@ func (ld *leader) changeMembers(now clock.Instant, members membership, images Im
 		return err
 	}
 	isVoter := func(id uint64) bool { return slices.Contains(ld.log.position.members.voterIDs(), id) }
-	if !ld.stamp(now, slices.DeleteFunc(members.voterIDs(), isVoter)) {
+	shrinking := ld.log.electorate.declared != 0 && members.voters() < ld.log.position.members.voters()
+	if !ld.stamp(now, slices.DeleteFunc(members.voterIDs(), isVoter), shrinking) {
 		return ErrBusy
 	}
 	ld.change = &voterChange{members: members, images: images, announcement: ld.last}
@@ -93,14 +94,15 @@ func (l *raftLog) isUnpromoted(request *pb.PeerMessage) bool {
 
 // pastsToOverlap returns the sets of voters that a change would leave behind, the present one included.
 func (ld *leader) pastsToOverlap() []past {
-	return append(slices.Clone(ld.log.electorate.history.pasts), past{voters: ld.log.electorate.active})
+	e := &ld.log.electorate
+	return append(slices.Clone(e.history.pasts), e.declared.pastOf(e.active, e.size()))
 }
 
 // canOverlap reports whether enough of some members are in p, and not suspended. To wait for a suspended
 // one instead would leave no way to replace two dead voters, each of which is needed for the other's removal.
 func (ld *leader) canOverlap(p past, members membership) bool {
 	isSuspended := func(m Member) bool { return ld.log.electorate.admissions[m.ID].isSuspension() } // mutant:history-canOverlap
-	return len(p.among(slices.DeleteFunc(slices.Clone(members), isSuspended))) >= members.overlapNeeded()
+	return len(p.among(slices.DeleteFunc(slices.Clone(members), isSuspended))) >= ld.log.electorate.declared.overlapNeeded(p, members)
 }
 
 // checkOverlap returns an error unless the overlap rule would soon allow these members.
@@ -113,7 +115,7 @@ func (ld *leader) checkOverlap(now clock.Instant, members membership, images Ima
 	}
 	apart := slices.DeleteFunc(ld.pastsToOverlap(), func(p past) bool { return ld.canOverlap(p, members) })
 	if len(apart) > 0 && images != ImagesDestroyed { // mutant:history-checkOverlap
-		return overlapError(apart, members)
+		return overlapError(apart, members, ld.log.electorate.declared)
 	}
 	keepsUp := func(m Member) bool {
 		f := ld.tracker.followers[m.Name]
@@ -130,7 +132,7 @@ func (ld *leader) missingFromOverlap(members membership, isReady func(Member) bo
 	for _, p := range ld.pastsToOverlap() {
 		names := p.among(members)
 		missing := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return isReady(members[members.find(name)]) })
-		if ld.canOverlap(p, members) && len(names)-len(missing) < members.overlapNeeded() {
+		if ld.canOverlap(p, members) && len(names)-len(missing) < ld.log.electorate.declared.overlapNeeded(p, members) {
 			return missing[0]
 		}
 	}
@@ -138,12 +140,12 @@ func (ld *leader) missingFromOverlap(members membership, isReady func(Member) bo
 }
 
 // overlapError says why some members are too far from some pasts, and what the operator can do.
-func overlapError(apart []past, members membership) error {
+func overlapError(apart []past, members membership, d declaration) error {
 	whose := "the disks of former members, and of any that leave now"
 	var wait time.Duration
 	waitHelps := true
 	for _, p := range apart {
-		if p.electsWithoutFormers(members) {
+		if p.electsWithoutFormers(members, d) {
 			whose = "any member's disk, former or present, that has been made so far"
 		}
 		wait = max(wait, p.left)
@@ -154,11 +156,11 @@ func overlapError(apart []past, members membership) error {
 		orWait = fmt.Sprintf("; or wait %.1f days", float64(wait)/float64(day))
 	}
 	were := fmt.Sprintf("[%s] were;", strings.Join(apart[0].among(members), " "))
-	if apart[0].overlaps(members) {
+	if apart[0].overlaps(members, d) {
 		were += " start those of them that are suspended now, or else"
 	}
 	return fmt.Errorf("old disks could elect a second master after this change: %d of its %d voters must have been voters all along, "+
 		"with no suspension for silence, but at one time only %s "+
 		"destroy every image and copy of %s, and then repeat this with --images-destroyed%s",
-		members.overlapNeeded(), members.voters(), were, whose, orWait)
+		d.overlapNeeded(apart[0], members), members.voters(), were, whose, orWait)
 }

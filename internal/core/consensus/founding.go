@@ -22,9 +22,10 @@ import (
 // Every Position has its cell's founding, so that any member can tell a founder
 // whose disk has gone back to before the exchange from the founder of another cell.
 type founding struct {
-	configHash uint64   // a hash of the founders' names, the first state, and any raised limit
+	configHash uint64   // a hash of the founders' names, the first state, and the options
 	nonces     []uint64 // in order of name; zero if not yet known; never changed in place
 	raised     limit    // the cell's limit, if it was founded with a higher one than the founders' number gives; otherwise zero
+	declared   declaration
 }
 
 func (f founding) founders() int { return len(f.nonces) }
@@ -45,6 +46,13 @@ type FoundOptions struct {
 	// operator's word. It is off because the cell then needs an operator after every power cut. Turn it on if clocks
 	// may be wrong by more than a day, and waiting is better than any loss. See journal/old-disks.md.
 	RequireProof bool
+
+	// BadDisks, unless nil, is the most voters' disks that are ever old, empty or copied at once. All founders must share it.
+	//
+	// With fewer than the largest minority, the cell restarts from a power cut without some of its voters. It is off because
+	// one more bad disk can then lose confirmed writes. Turn it on with seven voters, or if waiting for a person is the
+	// greater risk. See journal/bad-disks.md.
+	BadDisks *int
 }
 
 // Found returns the Position that the store of the founder called self must hold
@@ -73,7 +81,14 @@ func (o FoundOptions) Found(members []Member, self string, nonce, contents uint6
 	if place < 0 {
 		return Position{}, fmt.Errorf("replica %q is not among the founders: add it to the list", self)
 	}
-	f := founding{nonces: make([]uint64, len(sorted))}
+	declared, err := o.declaration(len(sorted))
+	if err != nil {
+		return Position{}, err
+	}
+	f := founding{nonces: make([]uint64, len(sorted)), declared: declared}
+	if declared != 0 {
+		configHash = append(configHash, 0, byte(declared))
+	}
 	if o.RequireProof { // mutant:limit-Found
 		f.raised = unlimited
 		configHash = append(configHash, byte(unlimited))
@@ -109,21 +124,24 @@ func (f founding) cell() uint64 {
 
 // agrees reports whether other is the same founding, as far as f knows it.
 func (f founding) agrees(other founding) bool {
-	return f.configHash == other.configHash && f.raised == other.raised &&
+	return f.configHash == other.configHash && f.raised == other.raised && f.declared == other.declared &&
 		slices.EqualFunc(f.nonces, other.nonces, func(known, nonce uint64) bool { return known == 0 || known == nonce })
 }
 
 // only returns f with no nonce but that of the founder in one place.
 func (f founding) only(place int) founding {
-	own := founding{configHash: f.configHash, nonces: make([]uint64, len(f.nonces)), raised: f.raised}
+	own := founding{configHash: f.configHash, nonces: make([]uint64, len(f.nonces)), raised: f.raised, declared: f.declared}
 	own.nonces[place] = f.nonces[place]
 	return own
 }
 
 func (f founding) proto() *pb.PeerFounding {
-	return &pb.PeerFounding{ConfigHash: f.configHash, Nonces: f.nonces, Limit: uint32(f.raised)}
+	return &pb.PeerFounding{ConfigHash: f.configHash, Nonces: f.nonces, Limit: uint32(f.raised), TooManyBadDisks: uint32(f.declared)}
 }
 
 func foundingFrom(m *pb.PeerFounding) founding {
-	return founding{configHash: m.GetConfigHash(), nonces: m.GetNonces(), raised: limit(min(m.GetLimit(), uint32(unlimited)))}
+	return founding{
+		configHash: m.GetConfigHash(), nonces: m.GetNonces(), raised: limit(min(m.GetLimit(), uint32(unlimited))),
+		declared: declaration(min(m.GetTooManyBadDisks(), maxMembers)),
+	}
 }

@@ -28,19 +28,18 @@ type history struct {
 	begun bool // the log has had a stamp
 	// stamp is a time of day, in Unix nanoseconds, after which a committed entry of this log was proposed.
 	// Before the first stamp it is when this disk was prepared, or zero if an earlier release did that.
-	stamp   int64
-	joining []uint64 // the learners that a standing announcement names
-	pasts   []past
+	stamp     int64
+	joining   []uint64 // the learners that a standing announcement names
+	shrinking bool     // that announcement is of fewer voters: see baddisks.go
+	pasts     []past
 }
 
 // A past is a set of unsuspended voters that the cell once had, and whose logs may not have expired.
 type past struct {
 	voters []uint64
+	size   int           // with the suspended; zero unless the cell has declared its bad disks
 	left   time.Duration // how much longer masters must count before it has surely expired; zero if it never will
 }
-
-// overlapNeeded is one more than the number of bad disks that these members allow for.
-func (ms membership) overlapNeeded() int { return (ms.voters() + 1) / 2 } // mutant:history-overlapNeeded
 
 // among returns the names of p's voters that are still among some members.
 func (p past) among(members membership) (names []string) {
@@ -52,19 +51,28 @@ func (p past) among(members membership) (names []string) {
 	return names
 }
 
-func (p past) overlaps(members membership) bool {
-	return len(p.among(members)) >= members.overlapNeeded()
+func (p past) overlaps(members membership, d declaration) bool {
+	return len(p.among(members)) >= d.overlapNeeded(p, members)
 }
 
 // electsWithoutFormers reports whether old disks of some members could elect a master in p, beside empty ones for the rest: see vouch.go.
-func (p past) electsWithoutFormers(members membership) bool {
+func (p past) electsWithoutFormers(members membership, d declaration) bool {
 	staying, bareMajority := len(p.among(members)), len(p.voters)/2+1
+	if p.size > 0 && d.countsEmptyDisks(p.size) { // mutant:declared-electsWithoutFormers
+		return staying == len(p.voters) || staying > p.size/2
+	}
 	return staying == len(p.voters) || staying > bareMajority // mutant:vouch-electsWithoutFormers
 }
 
-// includes reports whether p has all of some voters. A later past of those then asks all that p does.
-func (p past) includes(voters []uint64) bool {
-	return !slices.ContainsFunc(voters, func(id uint64) bool { return !slices.Contains(p.voters, id) })
+// yieldsTo reports whether a later past asks all that p does: p has all of its voters, and was no larger.
+func (p past) yieldsTo(later past) bool {
+	isNew := func(id uint64) bool { return !slices.Contains(p.voters, id) }
+	return !slices.ContainsFunc(later.voters, isNew) && p.size <= later.size // mutant:declared-yieldsTo
+}
+
+// present returns p's voters as they will count once they are past.
+func (p Position) present() past {
+	return p.founding.declared.pastOf(p.activeVoters(), p.members.voters())
 }
 
 // activeVoters returns the ids of the voters that are not suspended.
@@ -79,22 +87,23 @@ func (p Position) activeVoters() (ids []uint64) {
 }
 
 // with returns the history with a past that has just ended.
-func (h history) with(voters []uint64) history {
-	needless := func(old past) bool { return old.left != 0 && old.includes(voters) }
-	h.pasts = append(slices.DeleteFunc(slices.Clone(h.pasts), needless), past{voters: voters, left: pastLifetime})
+func (h history) with(ended past) history {
+	needless := func(old past) bool { return old.left != 0 && old.yieldsTo(ended) }
+	ended.left = pastLifetime
+	h.pasts = append(slices.DeleteFunc(slices.Clone(h.pasts), needless), ended)
 	return h
 }
 
 // historyAfter returns the history at next, which follows p by an admission or a change of membership.
 func (p Position) historyAfter(next Position) history {
 	h := next.history
-	if ended := (past{voters: p.activeVoters()}); h.begun && !ended.includes(next.activeVoters()) {
-		h = h.with(ended.voters) // mutant:history-historyAfter
+	if ended := p.present(); h.begun && !ended.yieldsTo(next.present()) {
+		h = h.with(ended) // mutant:history-historyAfter
 	}
 	if !slices.Equal(p.members.voterIDs(), next.members.voterIDs()) {
 		// A change that some past does not overlap was made on the operator's word that this past's images are gone.
-		h.pasts = slices.DeleteFunc(slices.Clone(h.pasts), func(old past) bool { return !old.overlaps(next.members) })
-		h.joining = nil
+		h.pasts = slices.DeleteFunc(slices.Clone(h.pasts), func(old past) bool { return !old.overlaps(next.members, p.founding.declared) })
+		h.joining, h.shrinking = nil, false
 	}
 	return h
 }
@@ -105,10 +114,10 @@ func (p Position) historyAfterStamp(encoded []byte) (history, error) {
 	if err := s.UnmarshalVT(encoded); err != nil {
 		return history{}, err
 	}
-	h := history{begun: true, stamp: s.UnixNanos, joining: s.Joining}
+	h := history{begun: true, stamp: s.UnixNanos, joining: s.Joining, shrinking: s.Shrinking}
 	for _, old := range p.history.pasts {
 		if left := old.left - time.Duration(s.ElapsedNanos); left > 0 {
-			h.pasts = append(h.pasts, past{voters: old.voters, left: left})
+			h.pasts = append(h.pasts, past{voters: old.voters, size: old.size, left: left})
 		} else if old.left == 0 {
 			h.pasts = append(h.pasts, old) // mutant:history-neverExpires
 		}
@@ -123,17 +132,17 @@ func (h history) proto() *pb.PeerHistory {
 	if !h.begun && h.stamp == 0 {
 		return nil
 	}
-	m := &pb.PeerHistory{Begun: h.begun, UnixNanos: h.stamp, Joining: h.joining}
+	m := &pb.PeerHistory{Begun: h.begun, UnixNanos: h.stamp, Joining: h.joining, Shrinking: h.shrinking}
 	for _, p := range h.pasts {
-		m.Pasts = append(m.Pasts, &pb.PeerPast{Voters: p.voters, NanosLeft: int64(p.left)})
+		m.Pasts = append(m.Pasts, &pb.PeerPast{Voters: p.voters, Size: uint32(p.size), NanosLeft: int64(p.left)})
 	}
 	return m
 }
 
 func historyFrom(m *pb.PeerHistory) history {
-	h := history{begun: m.GetBegun(), stamp: m.GetUnixNanos(), joining: m.GetJoining()}
+	h := history{begun: m.GetBegun(), stamp: m.GetUnixNanos(), joining: m.GetJoining(), shrinking: m.GetShrinking()}
 	for _, p := range m.GetPasts() {
-		h.pasts = append(h.pasts, past{voters: p.GetVoters(), left: time.Duration(p.GetNanosLeft())})
+		h.pasts = append(h.pasts, past{voters: p.GetVoters(), size: int(min(p.GetSize(), maxMembers)), left: time.Duration(p.GetNanosLeft())})
 	}
 	return h
 }

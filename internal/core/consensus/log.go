@@ -98,7 +98,7 @@ func (l *raftLog) updateElectorate() {
 	if l.installing != nil {
 		at = *l.installing
 	}
-	found := electorate{memberships: []membership{at.members}, admissions: at.admissions, replaced: map[uint64][]admission{}, limit: at.limit()} // mutant:limit-updateElectorate
+	found := electorate{memberships: []membership{at.members}, admissions: at.admissions, replaced: map[uint64][]admission{}, limit: at.limit(), declared: at.founding.declared} // mutant:limit-updateElectorate
 	end := at
 	for _, e := range l.tail.between(at.Index, l.tail.last()) {
 		if !changesElectorate(e) {

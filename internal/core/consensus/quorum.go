@@ -29,6 +29,7 @@ type electorate struct {
 	history  history  // likewise at its end
 	calendar *calendar
 	limit    limit
+	declared declaration
 }
 
 // admit takes in a pending admission.
@@ -109,7 +110,7 @@ func (e *electorate) quorum(weigh func(Member) support) bool {
 // quorumOf reports whether a majority of the voters are sure, or else must have sound disks. Any doubtful
 // voter may be among the minority of bad disks, so the second is certain only once every voter has been
 // heard, but for those that are suspended (suspend.go), and with those that are about to join (history.go).
-// vouch.go has the rules for voters that are returning or anonymous.
+// vouch.go has the rules for voters that are returning or anonymous, and baddisks.go lets some be silent.
 func (e *electorate) quorumOf(members membership, weigh func(Member) support) bool {
 	var count [sure + 1]int
 	for _, m := range members {
@@ -125,17 +126,18 @@ func (e *electorate) quorumOf(members membership, weigh func(Member) support) bo
 	if count[sure] >= members.majority() {
 		return true
 	}
+	mayMiss := min(count[absent], e.mayMiss(members)) // mutant:declared-joiners
 	for _, m := range e.joining() {
 		count[min(weigh(m), excused)]++ // mutant:history-quorumOf
 	}
-	if count[absent] > 0 { // mutant:rejoin-quorum
+	if count[absent] > mayMiss { // mutant:rejoin-quorum
 		return false
 	}
-	if count[sure]+count[returning] >= members.majority() {
+	if count[absent] == 0 && count[sure]+count[returning] >= members.majority() {
 		return true
 	}
 	needed := members.majority()
-	if count[anonymous] > 0 { // mutant:vouch-quorumOf
+	if count[anonymous] > 0 && !e.declared.countsEmptyDisks(members.voters()) { // mutant:vouch-quorumOf
 		needed++
 	}
 	return count[sure]+count[doubtful] >= needed && e.allowsDoubt(members, count[sure])

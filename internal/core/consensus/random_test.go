@@ -204,7 +204,7 @@ func (s *storm) maySpoil(r *replica) bool {
 			bad++
 		}
 	}
-	return bad <= (s.size-1)/2
+	return bad <= (s.size-1)/2 && (s.options.BadDisks == nil || bad <= *s.options.BadDisks)
 }
 
 // copyDirectory runs a second process from a copy of a disk, for a while.

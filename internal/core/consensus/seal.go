@@ -29,16 +29,16 @@ func (p Position) sealed(earlier Position) Position {
 
 // checksum is zero for the zero Position. It leaves out the index and the term, which each entry replaces.
 func (p Position) checksum() uint64 {
-	h := wordHash(0).add(p.founding.configHash, uint64(p.founding.raised), uint64(p.grownTo), uint64(p.lease.length))
+	h := wordHash(0).add(p.founding.configHash, uint64(p.founding.raised), uint64(p.founding.declared), uint64(p.grownTo), uint64(p.lease.length))
 	h = h.add(p.founding.nonces...).add(p.ancestors...)
 	h = h.addMembers(p.members)
 	var admitted wordHash // a sum, since a map has no order
 	for member, a := range p.admissions {
 		admitted += wordHash(0).add(member, a.run, a.index, a.term)
 	}
-	h = h.add(uint64(admitted), uint64(p.history.stamp)).addFlag(p.history.begun).add(p.history.joining...)
+	h = h.add(uint64(admitted), uint64(p.history.stamp)).addFlag(p.history.begun).addFlag(p.history.shrinking).add(p.history.joining...)
 	for _, old := range p.history.pasts {
-		h = h.add(uint64(old.left)).add(old.voters...)
+		h = h.add(uint64(old.left), uint64(old.size)).add(old.voters...)
 	}
 	return uint64(h)
 }

@@ -55,6 +55,8 @@ type Status struct {
 	FitVoters []string
 	// SurvivableLosses are the sets of more than Spare of those that could fail all the same, with a bit for each: see margin.go.
 	SurvivableLosses []uint32
+	// Tolerance is given only by a master.
+	Tolerance Tolerance
 	// Succession is how this replica came to be master, or zero if it is not.
 	Succession Succession
 }
@@ -74,6 +76,7 @@ func (n *Node) Status(now clock.Instant) Status {
 	switch {
 	case n.leader != nil:
 		s.Detail, s.Succession = n.leader.describe(now), n.leader.succession()
+		s.Tolerance = n.log.tolerance()
 		s.FitVoters = n.leader.tracker.fitVoters(now, n.log.position.members)
 		if !n.leader.tracker.hearsDoubt(now) {
 			s.Spare, s.SurvivableLosses = n.leader.tracker.margin(s.FitVoters)
@@ -180,6 +183,7 @@ func (ld *leader) describe(now clock.Instant) string {
 		}
 	}
 	parts = append(parts, ld.tracker.describeCuts(now)...)
+	parts = append(parts, ld.tracker.describeLosses()...)
 	if err := ld.checkPromotion(now); err != nil {
 		parts = append(parts, "the learners have no votes, and 'bastion member add' must be repeated: "+err.Error())
 	}

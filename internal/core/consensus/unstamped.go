@@ -65,7 +65,7 @@ func (p Position) withUnstampedPasts(h history, undated bool) history {
 		}
 	}
 	if !undated {
-		return h.with(p.members.voterIDs()).with(founders)
+		return h.with(past{voters: p.members.voterIDs()}).with(past{voters: founders})
 	}
 	h.pasts = []past{{voters: founders}, {voters: p.members.voterIDs()}}
 	return h

@@ -28,6 +28,7 @@ func (n *Node) Status(now clock.Instant) *pb.ReplicaStatus {
 		status.Epoch, status.Spare = n.master.Epoch(), uint32(cs.Spare)
 		status.FitVoters = cs.FitVoters
 		status.SurvivableLosses = cs.SurvivableLosses
+		status.Tolerance = &pb.Tolerance{BadDisks: uint32(cs.Tolerance.BadDisks), SilentVoters: uint32(cs.Tolerance.SilentVoters)}
 	}
 	if s := cs.Succession; s.Predecessor != "" {
 		status.Succession = fmt.Sprintf("%s took over %v ago: %s", status.Name, now.Sub(s.At).Round(time.Second), s.Reason)

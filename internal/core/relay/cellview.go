@@ -134,6 +134,7 @@ func (v *cellView) status(probe uint64) *pb.CellStatus {
 				status.Spare, status.Succession = report.Status.Spare, report.Status.Succession
 				status.FitVoters = report.Status.FitVoters
 				status.SurvivableLosses = report.Status.SurvivableLosses
+				status.Tolerance = report.Status.Tolerance
 			}
 		}
 		status.Replicas = append(status.Replicas, rs)

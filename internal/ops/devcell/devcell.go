@@ -29,8 +29,9 @@ import (
 type Config struct {
 	Program      string // the absolute path of the bastion program
 	Dir          string
-	Port         int // the first of 100; zero: as Dir has it, or 7400
-	Replicas     int // zero: as many as Dir has, or five
+	Port         int  // the first of 100; zero: as Dir has it, or 7400
+	Replicas     int  // zero: as many as Dir has, or five
+	BadDisks     *int // nil: as Dir has it, or the largest minority
 	Proxies      int
 	TLS          bool
 	ZooKeeper    bool     // every process also speaks ZooKeeper's protocol

@@ -27,6 +27,7 @@ type identity struct {
 	Name     string `json:"name"`
 	Replicas int    `json:"replicas"`
 	Port     int    `json:"port"` // the replicas' addresses are in their log
+	BadDisks *int   `json:"bad_disks,omitempty"`
 }
 
 func (cfg Config) dataDir() string { return filepath.Join(cfg.Dir, "data") }
@@ -51,7 +52,7 @@ func lockDir(dir string) (*os.File, error) {
 func loadIdentity(cfg Config) (id identity, founded bool, err error) {
 	if _, err := os.Stat(cfg.dataDir()); errors.Is(err, fs.ErrNotExist) {
 		name := "dev-" + strings.ToLower(rand.Text()[:8])
-		return identity{name, cmp.Or(cfg.Replicas, defaultReplicas), cmp.Or(cfg.Port, defaultPort)}, false, nil
+		return identity{name, cmp.Or(cfg.Replicas, defaultReplicas), cmp.Or(cfg.Port, defaultPort), cfg.BadDisks}, false, nil
 	}
 	text, err := os.ReadFile(filepath.Join(cfg.dataDir(), identityFile))
 	if err == nil {
@@ -62,6 +63,9 @@ func loadIdentity(cfg Config) (id identity, founded bool, err error) {
 	}
 	if cmp.Or(cfg.Replicas, id.Replicas) != id.Replicas {
 		return id, false, fmt.Errorf("the cell in %s was made with --replicas %d; leave that flag out, or choose another --dir", cfg.Dir, id.Replicas)
+	}
+	if cfg.BadDisks != nil && (id.BadDisks == nil || *id.BadDisks != *cfg.BadDisks) {
+		return id, false, fmt.Errorf("the cell in %s was not made with --bad-disks %d; leave that flag out, or choose another --dir", cfg.Dir, *cfg.BadDisks)
 	}
 	id.Port = cmp.Or(cfg.Port, id.Port)
 	return id, true, nil
@@ -77,7 +81,7 @@ func bootstrap(cfg Config, id identity) error {
 	}
 	members := id.members()
 	for _, m := range members {
-		disk := replica.Config{Cell: id.Name, Name: m.Name, Members: members, Dir: filepath.Join(aside, m.Name), Logger: cfg.Logger}
+		disk := replica.Config{Cell: id.Name, Name: m.Name, Members: members, Dir: filepath.Join(aside, m.Name), Logger: cfg.Logger, BadDisks: id.BadDisks}
 		if err := replica.Found(disk); err != nil {
 			return err
 		}

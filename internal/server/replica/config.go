@@ -32,8 +32,9 @@ type Config struct {
 	// Members lists the replicas, this one included. Once the data directory
 	// has a list of its own that one counts, unless this replica has moved.
 	Members []Member
-	// RequireProof is used only by Found: see consensus.FoundOptions.
+	// RequireProof and BadDisks are used only by Found: see consensus.FoundOptions.
 	RequireProof bool
+	BadDisks     *int
 	// Ancestors is used only by FoundWith: the lineage of the backup that is being restored.
 	Ancestors []uint64
 	// FormerAddrs, likewise, is where that backup's members were.
