@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -46,9 +47,9 @@ func buildJava(t *testing.T) classPath {
 	return classPath(jar + ":" + dir)
 }
 
-func (p classPath) start(t *testing.T, certs, class string, args ...string) *process {
-	java := []string{"env", "BASTION_CERTS=" + certs, "java", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-cp", string(p), class}
-	return start(t, append(java, args...)...)
+func (p classPath) start(t *testing.T, env []string, class string, args ...string) *process {
+	java := []string{"java", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-cp", string(p), class}
+	return start(t, slices.Concat([]string{"env", "BASTION_CERTS=", "BASTION_AGENT="}, env, java, args)...)
 }
 
 func TestJava(t *testing.T) {
@@ -59,6 +60,7 @@ func TestJava(t *testing.T) {
 		"tour":          testJavaTour,
 		"calls":         testJavaCalls,
 		"frozen leader": testFrozenJavaLeader,
+		"agent":         testJavaLeaderOutlastsItsAgent,
 		"lost servers":  testJavaLeaderOutlastsServers,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -78,11 +80,11 @@ func testJavaRules(t *testing.T, java classPath) {
 	} {
 		args = append(args, s.Text())
 	}
-	java.start(t, "", "io.github.tallowmere.bastion.RuleChecks", args...).wantExit(0)
+	java.start(t, nil, "io.github.tallowmere.bastion.RuleChecks", args...).wantExit(0)
 }
 
 func testJavaTour(t *testing.T, java classPath) {
-	tour := java.start(t, "", "Tour", startCell(t, "--session-lease=30s").httpAddresses())
+	tour := java.start(t, nil, "Tour", startCell(t, "--session-lease=30s").httpAddresses())
 	expect.Equal(t, tour.wantExit(0), "safe\novertaken: false\n[10.0.0.7:9000] Optional.empty\n")
 }
 
@@ -122,7 +124,7 @@ func testJavaCalls(t *testing.T, java classPath) {
 	expect.Is(t, os.WriteFile(filepath.Join(certs, "every-server"), serials, 0o600), nil)
 	ctx, client := c.dialAsAdmin()
 	must(group.Join(ctx, client, "/mixed", "go:1"))
-	java.start(t, "", "io.github.tallowmere.bastion.CellChecks", c.httpAddresses(), certs).wantExit(0)
+	java.start(t, nil, "io.github.tallowmere.bastion.CellChecks", c.httpAddresses(), certs).wantExit(0)
 }
 
 // awaitLeading returns the sequencer of the example's n'th run as leader.
@@ -133,10 +135,16 @@ func awaitLeading(p *process, n int) bastion.Sequencer {
 	return must(bastion.ParseSequencer(text))
 }
 
+// awaitLeadersWrite waits until the example has written as leader.
+func awaitLeadersWrite(ctx context.Context, t *testing.T, client *bastion.Client) {
+	before := must(client.Write(ctx, "/schedule", nil))
+	eventually(t, "Java writes", func() bool { return must(client.Fetch(ctx, "/schedule")).Generation > before })
+}
+
 func testFrozenJavaLeader(t *testing.T, java classPath) {
 	c := startCell(t, "--grace=30s")
 	ctx, client := c.dialAsAdmin()
-	leader := java.start(t, "", "Leader", c.httpAddresses(), "java:1")
+	leader := java.start(t, nil, "Leader", c.httpAddresses(), "java:1")
 	first := awaitLeading(leader, 1)
 	leader.signal(syscall.SIGSTOP)
 	term := must(election.Campaign(ctx, client, "/scheduler"))
@@ -160,12 +168,8 @@ func testFrozenJavaLeader(t *testing.T, java classPath) {
 func testJavaLeaderOutlastsServers(t *testing.T, java classPath) {
 	c := startCell(t, "--tls", "--replicas=3", "--session-lease=8s", "--grace=45s")
 	ctx, client := c.dialAsAdmin()
-	leader := java.start(t, c.Certs, "Leader", c.httpAddresses(), "java:1")
+	leader := java.start(t, []string{"BASTION_CERTS=" + c.Certs}, "Leader", c.httpAddresses(), "java:1")
 	sequencer := awaitLeading(leader, 1)
-	awaitWrite := func() {
-		before := must(client.Write(ctx, "/schedule", nil))
-		eventually(t, "Java writes", func() bool { return must(client.Fetch(ctx, "/schedule")).Generation > before })
-	}
 	signal := func(sig syscall.Signal, servers ...devcell.Process) {
 		for _, p := range servers {
 			kill(t, p.PID, sig)
@@ -174,7 +178,7 @@ func testJavaLeaderOutlastsServers(t *testing.T, java classPath) {
 	defer signal(syscall.SIGCONT, c.Processes...)
 	for _, server := range c.Processes {
 		signal(syscall.SIGSTOP, server)
-		awaitWrite()
+		awaitLeadersWrite(ctx, t, client)
 		signal(syscall.SIGCONT, server)
 	}
 	runs := strings.Count(leader.stdout.String(), "leading")
@@ -182,5 +186,32 @@ func testJavaLeaderOutlastsServers(t *testing.T, java classPath) {
 	eventually(t, "Java stops", func() bool { return strings.Count(leader.stdout.String(), "stopped") == runs })
 	signal(syscall.SIGCONT, c.Processes...)
 	expect.Equal(t, awaitLeading(leader, runs+1), sequencer)
-	awaitWrite()
+	awaitLeadersWrite(ctx, t, client)
+}
+
+// Java leads through an agent, and by the cell's own address while that is dead. Its lock goes only when it dies itself.
+func testJavaLeaderOutlastsItsAgent(t *testing.T, java classPath) {
+	c := startCell(t, "--tls", "--session-lease=8s")
+	ctx, client := c.dialAsAdmin()
+	addr := loopback(c.port + 90)
+	startAgent := func() *process {
+		agent := c.bastion("agent", "--listen", addr, "--certs", c.Certs)
+		agent.stdout.await(t, "serving at "+addr)
+		return agent
+	}
+	agent := startAgent()
+	leader := java.start(t, []string{"BASTION_CERTS=" + c.Certs, "BASTION_AGENT=" + addr}, "Leader", c.httpAddresses(), "java:1")
+	sequencer := awaitLeading(leader, 1)
+	agent.signal(syscall.SIGKILL)
+	agent.wantExit(-1)
+	eventually(t, "the agent's session has expired", func() bool {
+		return query[struct{ Sessions int }](c, "status", "--certs", c.Certs).Sessions == 2
+	})
+	awaitLeadersWrite(ctx, t, client)
+	expect.Is(t, client.Check(ctx, sequencer), nil)
+
+	startAgent()
+	awaitLeadersWrite(ctx, t, client)
+	leader.signal(syscall.SIGKILL)
+	must(election.Campaign(ctx, client, "/scheduler"))
 }

@@ -79,7 +79,7 @@ Exit status: 0 done; 1 a definite no (absent, conflict, busy, stale); 2 bad usag
 	addGroup(root, "Locks", g.lock(), g.check())
 	addGroup(root, "Leaders and groups", g.elect(), g.leader(), g.join(), g.group(), g.dns())
 	addGroup(root, "Access", g.acl(), g.quota())
-	addGroup(root, "Cells", g.status(), g.dev(), g.certs(), g.init(), g.serve(), g.proxy(), g.configCommand())
+	addGroup(root, "Cells", g.status(), g.dev(), g.certs(), g.init(), g.serve(), g.proxy(), g.agent(), g.configCommand())
 	addGroup(root, "Questions", g.holders(), g.sessions(), g.session(), g.slow(), g.top())
 	addGroup(root, "Operations", g.handover(), g.member(), g.roll(), g.retire(), g.vouch(), g.raiseVersion(), g.evict(), g.backup(), g.verify(), g.restore())
 	g.addCompletion(root)

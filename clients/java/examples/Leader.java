@@ -13,6 +13,10 @@ class Leader {
     if (!certs.isEmpty()) {
       builder.certs(Path.of(certs));
     }
+    String agent = System.getenv().getOrDefault("BASTION_AGENT", "");
+    if (!agent.isEmpty()) {
+      builder.agent(agent);
+    }
     try (var client = builder.connect()) {
       new Election(client, "/scheduler").lead(args[1], hold -> {
         System.out.println("leading with " + hold.sequencer());

@@ -25,7 +25,7 @@ func newCPUShare() cpuShare {
 // It is for work that may take milliseconds, such as decoding a large message. Others wait for f, so it must not block.
 func Compute(ctx context.Context, f func() error) error {
 	c, metered := ctx.Value(connKey{}).(*meteredConn)
-	if !metered {
+	if !metered || !c.paced {
 		return f()
 	}
 	rest := c.cpu.duty.Enter(ctx, c.owner.Group)

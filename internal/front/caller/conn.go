@@ -45,6 +45,16 @@ const (
 // ServeMetered is srv.ServeMetered, for a listener that wraps one from gate.Listener, in TLS or not.
 // The server must speak HTTP/2 in the clear, and have an HTTP2 configuration.
 func ServeMetered(srv *http.Server, l net.Listener, gate *wire.Gate) error {
+	return serveOn(srv, l, gate, true)
+}
+
+// ServeUnpaced is ServeMetered for a port whose callers are all one tenant, in a process that serves nobody else.
+// Their memory is bounded, but they may use all of the processors.
+func ServeUnpaced(srv *http.Server, l net.Listener, gate *wire.Gate) error {
+	return serveOn(srv, l, gate, false)
+}
+
+func serveOn(srv *http.Server, l net.Listener, gate *wire.Gate, paced bool) error {
 	srv.MaxHeaderBytes = maxHeaderBytes
 	srv.HTTP2.MaxReadFrameSize = maxFrameBytes
 	srv.HTTP2.MaxReceiveBufferPerConnection = receiveWindow
@@ -56,7 +66,7 @@ func ServeMetered(srv *http.Server, l net.Listener, gate *wire.Gate) error {
 		return context.WithValue(ctx, connKey{}, nc)
 	}
 	srv.Handler = meteredHandler{srv.Handler}
-	return srv.Serve(meteredListener{l, gate, newPort(cmp.Or(srv.ErrorLog, log.Default()))})
+	return srv.Serve(meteredListener{l, gate, newPort(cmp.Or(srv.ErrorLog, log.Default()), paced)})
 }
 
 type connKey struct{}
@@ -76,11 +86,12 @@ type port struct {
 	allStrangers *workLimiter
 	cpu          cpuShare
 	log          *log.Logger
+	paced        bool // or else none of those holds a caller back
 }
 
-func newPort(log *log.Logger) *port {
+func newPort(log *log.Logger, paced bool) *port {
 	threads := runtime.GOMAXPROCS(0)
-	return &port{newWorkLimiter(threads), newWorkLimiter(threads), newWorkLimiter(threads), newCPUShare(), log}
+	return &port{newWorkLimiter(threads), newWorkLimiter(threads), newWorkLimiter(threads), newCPUShare(), log, paced}
 }
 
 func (l meteredListener) Accept() (net.Conn, error) {
@@ -155,6 +166,9 @@ func (c *meteredConn) limiter() *workLimiter {
 
 // awaitLimiter waits until the caller may have so much work done. It reports false if the connection is closed first.
 func (c *meteredConn) awaitLimiter(requests, steps int) bool {
+	if !c.paced {
+		return c.raw.Context().Err() == nil
+	}
 	await := func(limiter *workLimiter, owner fair.Owner) bool {
 		delay := limiter.delay(clock.Now(), owner, requests, steps)
 		return delay <= 0 || clock.Sleep(c.raw.Context(), delay)

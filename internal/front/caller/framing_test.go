@@ -28,7 +28,7 @@ func TestATrailerNeverEndsItsStream(t *testing.T) {
 	l := meteredListener{gate.Listener(expect.That(wire.Listen("127.0.0.1:0")).OK(t)), gate, nil}
 	defer l.Close()
 	for cut := len(before) - frameHeaderLen; cut < len(sent); cut++ {
-		l.port = newPort(log.New(io.Discard, "", 0))
+		l.port = newPort(log.New(io.Discard, "", 0), true)
 		caller := expect.That(net.Dial("tcp", l.Addr().String())).OK(t)
 		c := expect.That(l.Accept()).OK(t).(*meteredConn)
 		c.Conn = scriptedConn{c.Conn, io.MultiReader(bytes.NewReader(sent[:cut]), bytes.NewReader(sent[cut:]))}

@@ -27,9 +27,6 @@ var (
 // have none of their own: one for each principal, so that the cell applies that
 // caller's rights and quotas and not the server's.
 //
-// Such a session is shared and may end at any time, so nothing that a caller
-// could believe it holds, a lock or an ephemeral file, may be given to it.
-//
 // Each session is opened at its first use, so that an address nobody uses
 // costs the cell nothing. A SessionPool is safe for concurrent use.
 type SessionPool struct {
@@ -66,7 +63,7 @@ func NewSessionPool(cell string, dial wire.Dialer) *SessionPool {
 	return &SessionPool{cell: cell, dial: dial, limit: maxPrincipals, idleTimeout: idleTimeout, entries: map[principalKey]*poolEntry{}}
 }
 
-// Use calls f with a session of the caller's, which f must not keep.
+// Use implements Sessions.
 func (p *SessionPool) Use(ctx context.Context, principal *pb.Principal, f func(*bastion.Client) error) error {
 	m, err := p.enter(principalKey{principal.Name, principal.Role == pb.Principal_ADMIN})
 	if err != nil {

@@ -14,6 +14,7 @@ import (
 	"github.com/miekg/dns"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/front/caller"
 	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/net/fair"
 )
@@ -96,37 +97,13 @@ func (s *Server) Serve(ctx context.Context) error {
 		server.Handler = dns.HandlerFunc(s.respond)
 		running.Go(func() { fail(server.ActivateAndServe()) })
 	}
-	fail(s.keepSession(life))
+	fail(caller.KeepSession(life, c, s.cfg.Logger, s.client.Store))
 	closePorts()
 	running.Wait()
 	if ctx.Err() != nil {
 		return nil
 	}
 	return context.Cause(life)
-}
-
-func (s *Server) keepSession(ctx context.Context) error {
-	c := s.client.Load()
-	defer c.Close() // so that writers need not wait for our cache lease
-	for ctx.Err() == nil {
-		session, err := c.Recover(ctx)
-		switch {
-		case err == nil:
-			s.client.Store(session)
-			select {
-			case <-session.Done():
-				s.cfg.Logger.Warn("the session has ended; answering SERVFAIL until there is another")
-			case <-ctx.Done():
-			}
-		case errors.Is(err, bastion.ErrClosed):
-			return err
-		case errors.Is(err, bastion.ErrInvalid):
-			s.cfg.Logger.Error("the cell has been replaced, or has gone back in time; restart this server if it should answer for the cell as it now is", "error", err)
-		case ctx.Err() == nil:
-			s.cfg.Logger.Warn("the cell has refused a new session", "error", err)
-		}
-	}
-	return ctx.Err()
 }
 
 func (s *Server) respond(w dns.ResponseWriter, query *dns.Msg) {

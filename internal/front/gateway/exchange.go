@@ -36,7 +36,7 @@ type exchange struct {
 // dial connects to the proxy as the caller, whatever the hello says of who that is.
 func (s service) dial(ctx context.Context, hello *pb.Hello) (net.Conn, *pb.Welcome, error) {
 	hello.Principal = callerOf(ctx)
-	nc, welcome, err := wire.Dial(ctx, s.Dial, "this gateway's proxy", hello)
+	nc, welcome, err := s.Connect(ctx, hello)
 	if refusal := new(pb.Error); err != nil && !errors.As(err, &refusal) {
 		err = fmt.Errorf("%w: %w", bastion.ErrUnavailable, err)
 	}

@@ -32,17 +32,25 @@ func (s service) withPooledSession(ctx context.Context, f func(context.Context, 
 }
 
 // forward makes a request for a caller that has named no session.
-func (s service) forward(ctx context.Context, r *pb.Request) (reply *pb.Reply, err error) {
+func (s service) forward(ctx context.Context, r *pb.Request) (*pb.Reply, error) {
+	return ask(ctx, s, func(ctx context.Context, c *bastion.Client) (*pb.Reply, error) { return wire.Forward(ctx, c, r) })
+}
+
+// ask makes one call in the gateway's own session, within its timeout.
+func ask[T any](ctx context.Context, s service, call func(context.Context, *bastion.Client) (T, error)) (result T, err error) {
 	ctx, cancel := context.WithTimeout(ctx, s.Timeout)
 	defer cancel()
 	err = s.withPooledSession(ctx, func(ctx context.Context, c *bastion.Client) error {
-		reply, err = wire.Forward(ctx, c, r)
+		result, err = call(ctx, c)
 		return err
 	})
-	return reply, err
+	return result, err
 }
 
 func (s service) Read(ctx context.Context, r *api.ReadRequest) (*api.Node, error) {
+	if s.Cached {
+		return s.readCached(ctx, r.Path)
+	}
 	a, err := s.read(ctx, r.Path, &pb.Read{Name: r.Path})
 	if a.GetStat().GetDir() {
 		return nil, pb.Errorf(pb.Code_IS_DIR, "%s is a directory; use List or Stat", r.Path)
@@ -51,6 +59,9 @@ func (s service) Read(ctx context.Context, r *api.ReadRequest) (*api.Node, error
 }
 
 func (s service) Stat(ctx context.Context, r *api.ReadRequest) (*api.Node, error) {
+	if s.Cached {
+		return s.statCached(ctx, r.Path)
+	}
 	a, err := s.read(ctx, r.Path, &pb.Read{Name: r.Path, StatOnly: true})
 	return &api.Node{Version: a.GetVersion(), Stat: a.GetStat()}, err
 }

@@ -40,7 +40,7 @@ func TestAFrameInSmallFragmentsIsCompletedOnlyInItsCallersTurn(t *testing.T) {
 	const fragments = 8
 	mux, inTurn, endTurn := http.NewServeMux(), make(chan struct{}), make(chan struct{})
 	forwarded := make(chan *pb.ClientFrame, fragments)
-	Register(mux, Config{Dial: recordingProxy(forwarded)})
+	Register(mux, Config{Connect: ThroughProxy(recordingProxy(forwarded))})
 	mux.HandleFunc("/compute", func(_ http.ResponseWriter, r *http.Request) {
 		_ = caller.Compute(r.Context(), func() error {
 			close(inTurn)

@@ -15,7 +15,12 @@ func (s service) List(ctx context.Context, r *api.ListRequest) (*api.Listing, er
 		return nil, pb.Errorf(pb.Code_INVALID, "since is for a whole listing; with after, give at_version")
 	case r.AtVersion != 0 && r.After == "":
 		return nil, pb.Errorf(pb.Code_INVALID, "at_version is for a later page; give after too")
-	case r.Since != 0:
+	case s.Cached && r.After == "":
+		if whole, err := s.listCached(ctx, r); whole != nil || err != nil {
+			return whole, err
+		}
+	}
+	if r.Since != 0 {
 		if changes, err := s.listChanges(ctx, r); changes != nil || err != nil {
 			return changes, err
 		}

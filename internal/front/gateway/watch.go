@@ -8,7 +8,6 @@ import (
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/front/gateway/api"
-	"github.com/tallowmere/bastion/internal/pb"
 )
 
 func (s service) Watch(ctx context.Context, r *api.WatchRequest, stream *connect.ServerStream[api.Node]) error {
@@ -107,18 +106,5 @@ func (w *watch) node(e bastion.Event) *api.Node {
 	if w.children || !e.Exists {
 		return &api.Node{Version: e.Version}
 	}
-	f := e.File
-	return &api.Node{Version: e.Version, Contents: f.Bytes(), Stat: &pb.Stat{
-		Dir: f.Dir, Ephemeral: f.Ephemeral,
-		Instance: f.Instance, Generation: f.Generation, AclGeneration: f.ACLGeneration,
-		Checksum: f.Checksum, Size: uint32(f.Size), Acl: acl(f.ACL),
-		Created: uint64(f.Created), Modified: uint64(f.Modified), Writer: f.Writer,
-	}}
-}
-
-func acl(a bastion.ACL) *pb.ACL {
-	if a == (bastion.ACL{}) {
-		return nil
-	}
-	return &pb.ACL{Read: a.Read, Write: a.Write, Change: a.Change}
+	return &api.Node{Version: e.Version, Contents: e.File.Bytes(), Stat: statOf(e.File.Stat)}
 }

@@ -41,7 +41,9 @@ type Source struct {
 }
 
 // Handler serves the metrics.
-func Handler(source Source) http.Handler {
+func Handler(source Source) http.Handler { return handlerOf(source) }
+
+func handlerOf(source prometheus.Collector) http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), source)
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true}) // a compressor holds a megabyte while its reader stalls

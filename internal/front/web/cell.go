@@ -30,13 +30,11 @@ const (
 
 // A cellGuard passes on the requests that name this cell, or none.
 type cellGuard struct {
-	cfg  Config
-	next http.Handler
-	// settled is the first Welcome that had a master. A server keeps its cell for as long as it runs.
-	settled atomic.Pointer[pb.Welcome]
+	welcome func(context.Context) *pb.Welcome
+	next    http.Handler
 }
 
-func (g *cellGuard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+func (g cellGuard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	named := r.Header.Values(cellHeader)
 	for _, identity := range named {
 		if status, err := g.check(r.Context(), address.Identity(identity)); err != nil { // mutant:identity-cellGuard
@@ -52,7 +50,7 @@ func (g *cellGuard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	g.next.ServeHTTP(w, r)
 }
 
-func (g *cellGuard) check(ctx context.Context, identity address.Identity) (status int, _ *connect.Error) {
+func (g cellGuard) check(ctx context.Context, identity address.Identity) (status int, _ *connect.Error) {
 	switch own := g.welcome(ctx); {
 	case identity == "": // as from an unset variable
 		return http.StatusBadRequest, connect.NewError(connect.CodeInvalidArgument, errors.New(cellHeader+" is empty; give the cell's name or id"))
@@ -65,8 +63,15 @@ func (g *cellGuard) check(ctx context.Context, identity address.Identity) (statu
 	return 0, nil
 }
 
+// An ownProxy is the address for clients of the process that we run in.
+type ownProxy struct {
+	cfg Config
+	// settled is the first Welcome that had a master. A server keeps its cell for as long as it runs.
+	settled atomic.Pointer[pb.Welcome]
+}
+
 // welcome returns what this process says of itself, or nil if it is stopping.
-func (g *cellGuard) welcome(ctx context.Context) *pb.Welcome {
+func (g *ownProxy) welcome(ctx context.Context) *pb.Welcome {
 	if w := g.settled.Load(); w != nil {
 		return w
 	}

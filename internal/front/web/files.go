@@ -8,10 +8,10 @@ import (
 	"io"
 	"net/http"
 	"strconv"
-	"time"
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/front/caller"
+	"github.com/tallowmere/bastion/internal/front/gateway"
 	"github.com/tallowmere/bastion/internal/net/fair"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -23,14 +23,10 @@ const (
 	sequencerHeader = "Bastion-Sequencer"
 )
 
-// files serves the tree, with the caller's own rights. It reads past the cache:
-// were it a cacher, the death of this process would hold up writes to every
-// file it had served (C2).
+// files serves the tree, through the same sessions as the gateway.
 type files struct {
-	sessions  *caller.SessionPool
-	timeout   time.Duration
-	cutOffFor func() time.Duration
-	listings  *fair.DutyCycle // by principal
+	gateway.Config
+	listings *fair.DutyCycle // by principal
 }
 
 type method func(context.Context, *bastion.Client, http.ResponseWriter, request) error
@@ -76,10 +72,10 @@ func (f *files) run(serve method, w http.ResponseWriter, r *http.Request) error 
 		return err
 	}
 	req.principal = principal.Name
-	ctx, cancel := context.WithTimeout(r.Context(), f.timeout)
+	ctx, cancel := context.WithTimeout(r.Context(), f.Timeout)
 	defer cancel()
-	return caller.UntilCutOff(ctx, f.cutOffFor, func(ctx context.Context) error {
-		return f.sessions.Use(ctx, principal, func(c *bastion.Client) error { return serve(ctx, c, w, req) })
+	return caller.UntilCutOff(ctx, f.CutOffFor, func(ctx context.Context) error {
+		return f.Sessions.Use(ctx, principal, func(c *bastion.Client) error { return serve(ctx, c, w, req) })
 	})
 }
 

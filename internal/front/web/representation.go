@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"hash"
+	"iter"
 	"strings"
 
 	"github.com/tallowmere/bastion"
@@ -21,8 +22,12 @@ import (
 type representation struct{ etag, contentType, body string }
 
 func (f *files) represent(ctx context.Context, c *bastion.Client, req request) (representation, error) {
+	read := c.Fetch
+	if f.Cached {
+		read = c.Read
+	}
 	for {
-		file, err := c.Fetch(ctx, req.path)
+		file, err := read(ctx, req.path)
 		if !errors.Is(err, bastion.ErrIsDir) {
 			return representation{fileTag(file.Generation), "application/octet-stream", file.Data}, err
 		}
@@ -44,12 +49,12 @@ func (f *files) list(ctx context.Context, c *bastion.Client, req request) (repre
 		return representation{}, fmt.Errorf("%w: this principal's earlier listings are still being made: %w", bastion.ErrUnavailable, ctx.Err())
 	}
 	defer leave()
-	node, err := stat(ctx, c, req.path)
+	generation, children, err := f.openDirectory(ctx, c, req.path)
 	if err != nil {
 		return representation{}, err
 	}
 	listing, request, held := newListingEncoder(req.path), caller.BodyOf(ctx), 0
-	for e, err := range Children(ctx, c, req.path) {
+	for e, err := range children {
 		if err == nil && listing.json.Len() > maxListingBytes {
 			err = pb.Errorf(pb.Code_TOO_LARGE, "the listing of %s is over %d MiB; read it in pages, with the call List", req.path, maxListingBytes>>20)
 		}
@@ -63,7 +68,22 @@ func (f *files) list(ctx context.Context, c *bastion.Client, req request) (repre
 			held = size
 		}
 	}
-	return listing.finish(node.Generation), nil
+	return listing.finish(generation), nil
+}
+
+func (f *files) openDirectory(ctx context.Context, c *bastion.Client, path string) (generation uint64, _ iter.Seq2[bastion.Entry, error], _ error) {
+	if !f.Cached {
+		node, err := stat(ctx, c, path)
+		return node.GetGeneration(), Children(ctx, c, path), err
+	}
+	node, err := c.Stat(ctx, path)
+	if err != nil {
+		return 0, nil, err
+	}
+	listing, err := c.List(ctx, path)
+	return node.Generation, func(yield func(bastion.Entry, error) bool) {
+		listing.All()(func(e bastion.Entry) bool { return yield(e, nil) })
+	}, err
 }
 
 // A listingEncoder makes the JSON of a Directory entry by entry, so that the listing is in memory only once.

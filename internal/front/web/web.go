@@ -23,6 +23,7 @@ import (
 	"github.com/tallowmere/bastion/internal/net/fair"
 	"github.com/tallowmere/bastion/internal/net/trust"
 	"github.com/tallowmere/bastion/internal/net/wire"
+	"github.com/tallowmere/bastion/internal/pb"
 )
 
 // Config describes the process that the address belongs to.
@@ -47,9 +48,31 @@ const pageRequests = 32
 func Serve(ctx context.Context, ln net.Listener, cfg Config) error {
 	sessions := caller.NewSessionPool(cfg.Cell, cfg.Dial)
 	defer sessions.Close()
-	changes := &changeCounter{next: newHandler(cfg, sessions)}
+	data := gateway.Config{
+		Connect: gateway.ThroughProxy(cfg.Dial), Sessions: sessions, Ready: cfg.Server.Ready, Timeout: cfg.Timeout, MaxSilence: cfg.MaxSilence,
+		CutOffFor: func() time.Duration { return cfg.Server.ProxyStats().CutOffFor },
+	}
+	own := &ownProxy{cfg: cfg}
+	gate := cfg.Server.Gate()
+	return Port{Data: data, Pages: pagesOf(cfg, sessions), Welcome: own.welcome, Logger: cfg.Logger}.Serve(ctx, func(srv *http.Server) error {
+		return caller.ServeMetered(srv, secure(gate.Listener(ln), cfg), gate)
+	})
+}
+
+// A Port is what the HTTP addresses of servers and agents have in common: files, the gateway and probes.
+type Port struct {
+	Data  gateway.Config
+	Pages *http.ServeMux // its own routes, to which those are added
+	// Welcome says which cell this is, or is nil if that is not known.
+	Welcome func(context.Context) *pb.Welcome
+	Logger  *slog.Logger
+}
+
+// Serve is the package's Serve, with a function that runs the server on its listener.
+func (p Port) Serve(ctx context.Context, run func(*http.Server) error) error {
+	changes := &changeCounter{next: p.handler()}
 	srv := &http.Server{
-		Handler:           guard(&cellGuard{cfg: cfg, next: changes}, cfg.Logger),
+		Handler:           guard(cellGuard{p.Welcome, changes}, p.Logger),
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       time.Minute,
 		IdleTimeout:       2 * time.Minute,
@@ -57,16 +80,15 @@ func Serve(ctx context.Context, ln net.Listener, cfg Config) error {
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams: gateway.MaxStreams,
 			// A Poll in gRPC has nothing else to send while it waits.
-			SendPingTimeout: cmp.Or(cfg.MaxSilence, gateway.DefaultMaxSilence),
+			SendPingTimeout: cmp.Or(p.Data.MaxSilence, gateway.DefaultMaxSilence),
 			// These two end the streams of callers that have vanished.
 			PingTimeout:      time.Minute,
 			WriteByteTimeout: time.Minute,
 		},
-		ErrorLog: log.New(errorLog{trust.NewRefusalLog(cfg.Logger)}, "", 0),
+		ErrorLog: log.New(errorLog{trust.NewRefusalLog(p.Logger)}, "", 0),
 	}
 	failed := make(chan error, 1)
-	gate := cfg.Server.Gate()
-	go func() { failed <- caller.ServeMetered(srv, secure(gate.Listener(ln), cfg), gate) }()
+	go func() { failed <- run(srv) }()
 	var err error
 	select {
 	case err = <-failed:
@@ -74,7 +96,7 @@ func Serve(ctx context.Context, ln net.Listener, cfg Config) error {
 	}
 	var timeForChanges time.Duration // none after a failure, since nobody is left to answer them
 	if errors.Is(context.Cause(ctx), context.Canceled) {
-		timeForChanges = cfg.Timeout
+		timeForChanges = p.Data.Timeout
 	}
 	return errors.Join(err, changes.drain(srv, timeForChanges))
 }
@@ -88,21 +110,25 @@ func protocols() *http.Protocols {
 	return p
 }
 
-func newHandler(cfg Config, sessions *caller.SessionPool) http.Handler {
+func pagesOf(cfg Config, sessions *caller.SessionPool) *http.ServeMux {
 	mux := http.NewServeMux()
 	console.Console{Title: cfg.Title, Cell: cfg.Cell, Dial: cfg.Dial, Sessions: sessions, Timeout: statusTimeout}.Register(mux)
 	mux.Handle("GET /metrics", metricsOf(cfg))
-	mux.Handle("GET /livez", probe(func() error { return nil }))
-	mux.Handle("GET /readyz", probe(cfg.Server.Ready))
-	cutOffFor := func() time.Duration { return cfg.Server.ProxyStats().CutOffFor }
-	gateway.Register(mux, gateway.Config{Dial: cfg.Dial, Sessions: sessions, Ready: cfg.Server.Ready, Timeout: cfg.Timeout, MaxSilence: cfg.MaxSilence, CutOffFor: cutOffFor})
 	if cfg.Pprof {
 		mux.HandleFunc("/debug/pprof/", pprof.Index)
 		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 		mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
 		mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	}
-	files := &files{sessions: sessions, timeout: cfg.Timeout, cutOffFor: cutOffFor, listings: fair.NewDutyCycle(0)}
+	return mux
+}
+
+func (p Port) handler() http.Handler {
+	mux := p.Pages
+	mux.Handle("GET /livez", probe(func() error { return nil }))
+	mux.Handle("GET /readyz", probe(p.Data.Ready))
+	gateway.Register(mux, p.Data)
+	files := &files{Config: p.Data, listings: fair.NewDutyCycle(0)}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// The mux would redirect a malformed path to a tidy one, and so to another file.
 		if strings.HasPrefix(r.URL.Path, filesPrefix+"/") {

@@ -93,6 +93,9 @@ func (c *Credentials) CheckProxy() error {
 // IsProxy reports whether the credentials, which may be nil, have the proxy role.
 func (c *Credentials) IsProxy() bool { return c != nil && c.self.Role == pb.Principal_PROXY }
 
+// IsAdmin reports whether the credentials, which may be nil, are an administrator's.
+func (c *Credentials) IsAdmin() bool { return c != nil && c.self.Role == pb.Principal_ADMIN }
+
 // CheckReplica says why the credentials, which may be nil, will not do for a
 // replica. Those of cell "prod" do for "prod.2", so that a restored cell, which
 // must have a new name, can keep every client's certificate.
