@@ -50,6 +50,8 @@ lab/internal/torture/README.md has more.`,
 	flags.BoolVar(&f.Rules, "rules", false, "also check quotas, and ZooKeeper's ACLs, TTLs and containers")
 	flags.StringVar(&f.Program, "bastion", "", "the bastion `program` (default: the one beside bastion-lab)")
 	flags.StringVar(&f.Python, "python", "", "use the Python client, from the `directory` that has its package, in place of the Go one")
+	flags.StringVar(&f.Jar, "java", "", "use the Java library, from its `jar`, in place of the Go client")
+	flags.BoolVar(&f.Agents, "agent", false, "with --java: have its calls go through agents")
 	flags.StringVar(&f.Dir, "dir", "", "put the temporary data under this `directory`")
 	flags.BoolVar(&f.Keep, "keep", false, "keep the servers' logs and disks (logs are always kept after a failure)")
 	flags.DurationVar(&f.Session, "session-lease", 0, "the cell's session lease (default: by the seed, or with --cell as shipped)")
@@ -100,6 +102,9 @@ func (f *tortureFlags) complete() error {
 	}
 	if f.Cell != "" && f.Rules {
 		return errors.New("--rules sets quotas and needs ZooKeeper's ports, so it cannot go with --cell")
+	}
+	if f.Jar != "" && (f.Python != "" || f.Cell != "") || f.Jar == "" && f.Agents {
+		return errors.New("--java cannot go with --python or --cell, and --agent needs it")
 	}
 	if _, err := os.Stat(filepath.Dir(f.json)); err != nil {
 		return fmt.Errorf("--json: %w", err)

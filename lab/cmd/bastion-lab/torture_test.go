@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallowmere/bastion/internal/version"
 	"github.com/tallowmere/bastion/lab/internal/cell"
 	"github.com/tallowmere/bastion/lab/internal/system"
 	"github.com/tallowmere/bastion/lab/internal/torture"
@@ -65,6 +66,21 @@ func TestTortureCatchesAPythonClientThatIgnoresInvalidations(t *testing.T) {
 	r := tortured(t, broken, append(briefLeases, "--cell", strings.Join(c.ClientAddrs(), ","), "--duration", "2s", "--python", dir)...)
 	if r.ViolationsByPromise["P4"] == 0 {
 		t.Errorf("violations %+v", r.ViolationList)
+	}
+}
+
+func TestTortureOfJavaThroughAgents(t *testing.T) {
+	if exec.Command("javac", "--release", "17", "-version").Run() != nil && os.Getenv("CI") != "true" {
+		t.Skip("this needs a JDK, of Java 17 or later")
+	}
+	dir := t.TempDir()
+	if out, err := exec.Command(filepath.Join(repository, "clients/java/build.sh"), dir).CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	jar := filepath.Join(dir, "bastion-client-"+version.Number+".jar")
+	r := tortured(t, 0, "--seed", "1", "--duration", "8s", "--bastion", filepath.Join(bin, "bastion"), "--java", jar, "--agent")
+	if r.Faults == 0 || r.CacheHits == 0 || r.CheckedByKind[record.Hold] == 0 || r.CheckedByKind[record.FileEvent] == 0 {
+		t.Errorf("result %+v", r)
 	}
 }
 

@@ -34,6 +34,7 @@ type commands struct {
 	system.Bastion
 	timing Timing
 	zones  nemesis.Zones
+	http   bool
 }
 
 // zones are in half of the seeds of each timing.
@@ -51,12 +52,19 @@ func (c commands) zoneFlags(self cell.Node) []string {
 	return nil
 }
 
+func (c commands) httpFlags(self cell.Node) []string {
+	if c.http {
+		return []string{"--http", load.HTTPAddr(self.Addr).String()}
+	}
+	return nil
+}
+
 func (c commands) Serve(self cell.Node, members []cell.Node) []string {
-	return slices.Concat(c.Bastion.Serve(self, members), c.timing.flags(), c.zoneFlags(self), zooKeeperFlags(self))
+	return slices.Concat(c.Bastion.Serve(self, members), c.timing.flags(), c.zoneFlags(self), zooKeeperFlags(self), c.httpFlags(self))
 }
 
 func (c commands) Proxy(self cell.Node, founders []cell.Node) []string {
-	return slices.Concat(c.Bastion.Proxy(self, slices.Concat(founders, spares(founders[0]))), c.zoneFlags(self), zooKeeperFlags(self))
+	return slices.Concat(c.Bastion.Proxy(self, slices.Concat(founders, spares(founders[0]))), c.zoneFlags(self), zooKeeperFlags(self), c.httpFlags(self))
 }
 
 func zooKeeperAddr(server cell.Node) string { return peer.Port(server, 2).String() }
@@ -128,6 +136,7 @@ func (r *run) againstOwnCell(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	r.language.Servers = nemesis.Addresses(slices.Concat(c.Proxies, c.Replicas))
 	// The last process has no proxies of its own to go through, as in a small cell.
 	err = r.startClients(clientProcesses, func(i int) (string, netip.Addr) {
 		servers := c.Proxies
@@ -149,7 +158,7 @@ func (r *run) againstOwnCell(ctx context.Context) (err error) {
 			return r.checkTwin(ctx, cell, dir, faults)
 		},
 		Network: r.permitted("partitions", r.NoNetwork), SlowLinks: slowLinks, SlowDisks: slowDisks, Report: r.Report,
-		Layout: r.layout, ProbeIP: neighbour(c.Replicas[0].Node, probeHost), Python: r.Python, Trials: r.Trials, Zones: r.zones(),
+		Layout: r.layout, ProbeIP: neighbour(c.Replicas[0].Node, probeHost), Language: r.language, Trials: r.Trials, Zones: r.zones(),
 	}))
 }
 
@@ -162,7 +171,7 @@ func (r *run) permitted(faults string, refusal error) bool {
 }
 
 func (r *run) commands() commands {
-	return commands{system.Bastion{Program: r.Program}, r.Timing, r.zones()}
+	return commands{system.Bastion{Program: r.Program}, r.Timing, r.zones(), r.Jar != ""}
 }
 
 func (r *run) startCell(slowDisks, slowLinks bool) (*cell.Cell, error) {

@@ -43,8 +43,10 @@ type Config struct {
 	Program string
 	// Clients is a command that calls load.Serve.
 	Clients []string
-	// Python is the directory of the Python package, if that client is to take the Go one's place.
-	Python string
+	// Python is the directory of the Python package, and Jar is the Java library, if one of those is to take the Go client's place.
+	Python, Jar string
+	// Agents has the Java library's calls go through agents.
+	Agents bool
 	// NoNetwork is why links cannot be cut, or nil if they can.
 	NoNetwork error
 	// Trials, unless it is empty, means no storms, and only trials of these kinds of fault.
@@ -62,6 +64,7 @@ type run struct {
 	Config
 	dir       string
 	layout    load.Layout
+	language  load.Language
 	clients   []*load.Process
 	recipes   load.RecipeUsers
 	zkUsers   load.ZKUsers
@@ -86,9 +89,15 @@ func Run(ctx context.Context, cfg Config) (_ *Result, err error) {
 		return nil, err
 	}
 	r := newRun(cfg, dir)
-	if cfg.Cell != "" {
+	r.language = load.Language{Python: cfg.Python, Agents: cfg.Agents}
+	if cfg.Jar != "" {
+		r.language.Java, err = load.CompileBridge(ctx, cfg.Jar, filepath.Join(dir, "java"))
+	}
+	switch {
+	case err != nil:
+	case cfg.Cell != "":
 		err = r.againstOtherCell(ctx)
-	} else {
+	default:
 		err = r.againstOwnCell(ctx)
 	}
 	if err = errors.Join(err, ctx.Err()); err == nil {
@@ -149,7 +158,7 @@ func (r *run) makeLayout(ctx context.Context, cell string) error {
 
 // startClients asks place where each process is to dial, and from which address.
 func (r *run) startClients(processes int, place func(i int) (cell string, from netip.Addr)) error {
-	cfg := load.Config{Layout: r.layout, Start: history.Now(), Python: r.Python, Restored: r.history.LocksBarredUntil != 0}
+	cfg := load.Config{Layout: r.layout, Start: history.Now(), Language: r.language, Restored: r.history.LocksBarredUntil != 0}
 	for i := range processes {
 		cfg.Cell, cfg.From = place(i)
 		cfg.Seed, cfg.Steady = r.Seed*clientProcesses+uint64(i), i%2 == 0

@@ -21,6 +21,8 @@ func (r *run) checkTwin(ctx context.Context, cell, dir string, faults func() err
 	cfg.Report = func(string, ...any) {}
 	cfg.Rules = false
 	twin := newRun(cfg, dir)
+	twin.language = r.language
+	twin.language.Servers = ""
 	twin.history.LocksBarredUntil = history.Now().Add(locksBarred)
 	defer twin.killClients()
 	if err := twin.makeLayout(ctx, cell); err != nil {

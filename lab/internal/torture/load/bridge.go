@@ -18,8 +18,8 @@ import (
 //go:embed bridge.py
 var bridgeSource string
 
-// pythonErrors has the kinds of the Python client's exceptions, by name. Any other is strange.
-var pythonErrors = map[string]error{
+// bridgeErrors has the kinds of the Python client's exceptions, by name. Java's go by the same. Any other is strange.
+var bridgeErrors = map[string]error{
 	"NotFound": bastion.ErrNotFound, "Exists": bastion.ErrExists, "Conflict": bastion.ErrConflict,
 	"Stale": bastion.ErrStale, "PermissionDenied": bastion.ErrPermission, "Busy": bastion.ErrBusy, "Missed": bastion.ErrMissed,
 	"Unavailable": bastion.ErrUnavailable, "Overloaded": bastion.ErrOverloaded, "UnknownOutcome": bastion.ErrUnknownOutcome,
@@ -29,7 +29,7 @@ var pythonErrors = map[string]error{
 	"Jeopardy":       bastion.ErrJeopardy, "Expired": bastion.ErrExpired, "Closed": bastion.ErrClosed,
 }
 
-// A bridge is a Python process that runs bridge.py, which makes calls of the Python client for us, many
+// A bridge is a process that runs bridge.py or Bridge.java, which makes calls of that language's client for us, many
 // at once. It is in our process group, so it is paused when we are. It exits when its input ends.
 type bridge struct {
 	cmd        *exec.Cmd
@@ -44,7 +44,7 @@ type bridge struct {
 	pending map[uint64]chan<- bridgeReply
 }
 
-// A bridgeCall names a function of bridge.py, and the object that it is to be given, if any.
+// A bridgeCall names a function of the bridge, and the object that it is to be given, if any.
 type bridgeCall struct {
 	ID       uint64
 	Function string
@@ -59,9 +59,14 @@ type bridgeReply struct {
 	Error, Message string
 }
 
-// startPython starts a bridge to the package in the given directory, and sees that it works.
-func startPython(dir string) (library, error) {
-	b := &bridge{cmd: exec.Command("python3", "-B", "-c", bridgeSource, dir), received: make(chan struct{}), pending: map[uint64]chan<- bridgeReply{}}
+// startPython starts a bridge to the package in the given directory.
+func startPython(dir string) (*bridge, error) {
+	return startBridge(exec.Command("python3", "-B", "-c", bridgeSource, dir))
+}
+
+// startBridge also sees that it works.
+func startBridge(cmd *exec.Cmd) (*bridge, error) {
+	b := &bridge{cmd: cmd, received: make(chan struct{}), pending: map[uint64]chan<- bridgeReply{}}
 	b.cmd.Stderr = os.Stderr
 	replies, err := b.cmd.StdoutPipe()
 	if err != nil {
@@ -97,7 +102,7 @@ func (b *bridge) receive(replies io.Reader) {
 }
 
 // call makes a call, and decodes its result unless that is nil. If ctx has a deadline, that is the
-// call's timeout, and it is for Python to say what became of the call. Otherwise the end of ctx ends only
+// call's timeout, and it is for the client to say what became of the call. Otherwise the end of ctx ends only
 // our wait, with ctx's error, since the Python client has no way to cancel a call from another thread.
 func (b *bridge) call(ctx context.Context, call bridgeCall, result any) error {
 	abandoned := ctx.Done()
@@ -109,7 +114,7 @@ func (b *bridge) call(ctx context.Context, call bridgeCall, result any) error {
 	case reply := <-b.send(call):
 		return reply.decode(result)
 	case <-b.received:
-		return fmt.Errorf("no more replies from the Python process: %w", b.receiveErr)
+		return fmt.Errorf("no more replies from the bridge's process: %w", b.receiveErr)
 	case <-abandoned:
 		return ctx.Err()
 	}
@@ -135,7 +140,7 @@ func (r bridgeReply) decode(result any) error {
 			return err
 		}
 	}
-	switch kind := pythonErrors[r.Error]; {
+	switch kind := bridgeErrors[r.Error]; {
 	case r.Error == "":
 		return nil
 	case kind == nil:

@@ -15,8 +15,8 @@ import (
 	"github.com/tallowmere/bastion/lab/internal/torture/record"
 )
 
-// A client is one session, of the Go client or of the Python one (python.go). The load
-// and the checks are the same for both. The exported methods are as in bastion.Client.
+// A client is one session, of the Go client or of another language's (remote.go). The load
+// and the checks are the same for all. The exported methods are as in bastion.Client.
 type client interface {
 	ID() uint64
 	SessionLease() time.Duration
@@ -90,12 +90,29 @@ type library interface {
 	close() error
 }
 
-// openLibrary returns the Python package in the given directory or, if that is empty, the Go client.
-func openLibrary(python string) (library, error) {
-	if python == "" {
-		return goLibrary{}, nil
+// A Language says whose client the sessions are. The zero value is Go's.
+type Language struct {
+	// Python is the directory of the Python package.
+	Python string
+	// Java is a class path from CompileBridge.
+	Java string
+	// Agents has Java's calls go through agents.
+	Agents bool
+	// Servers has the address of every machine that may run one of the cell's. Java learns of none by itself.
+	Servers string
+}
+
+// hasFeeds reports whether its client can follow a subtree.
+func (l Language) hasFeeds() bool { return l.Java == "" }
+
+func (l Language) open(agents agentPlan) (library, error) {
+	switch {
+	case l.Python != "":
+		return startPython(l.Python)
+	case l.Java != "":
+		return startJava(l, agents)
 	}
-	return startPython(python)
+	return goLibrary{}, nil
 }
 
 type goLibrary struct{}
@@ -111,14 +128,20 @@ func (goLibrary) dial(ctx context.Context, r dialRequest) (client, error) {
 }
 
 func dialGo(ctx context.Context, r dialRequest, more ...bastion.Option) (goClient, error) {
+	c, err := bastion.Dial(ctx, r.Cell, append(r.options(), more...)...)
+	return goClient{c}, err
+}
+
+func (r dialRequest) options() []bastion.Option {
+	return append(system.Terms{Zone: r.Zone}.Options(), bastion.WithDialer(r.connect), bastion.WithPlacement(r.Placement), bastion.WithLease(r.Lease))
+}
+
+func (r dialRequest) connect(ctx context.Context, addr string) (net.Conn, error) {
 	var d net.Dialer
 	if r.From.IsValid() {
 		d.LocalAddr = &net.TCPAddr{IP: r.From.AsSlice()}
 	}
-	dial := func(ctx context.Context, addr string) (net.Conn, error) { return d.DialContext(ctx, "tcp", addr) }
-	options := append(system.Terms{Zone: r.Zone}.Options(), bastion.WithDialer(dial), bastion.WithPlacement(r.Placement), bastion.WithLease(r.Lease))
-	c, err := bastion.Dial(ctx, r.Cell, append(options, more...)...)
-	return goClient{c}, err
+	return d.DialContext(ctx, "tcp", addr)
 }
 
 type goClient struct{ *bastion.Client }

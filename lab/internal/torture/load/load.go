@@ -1,5 +1,5 @@
 // Package load is a torture run's clients, and the audit that follows them.
-// It knows the cell only through a public client, in Go or in Python.
+// It knows the cell only through a public client, in Go, Python or Java.
 package load
 
 import (
@@ -41,8 +41,7 @@ type Config struct {
 	Restored bool
 	// Placement says whether its sessions can be moved between proxies.
 	Placement bastion.Placement
-	// Python is the directory of the Python package, if the sessions are to be that client's and not the Go one's.
-	Python string
+	Language
 }
 
 // A Layout is the directory that a run has to itself. NewAuditor makes it, and
@@ -64,7 +63,7 @@ func Serve(in io.Reader, out io.Writer) error {
 	if lines.Scan(); json.Unmarshal(lines.Bytes(), &cfg) != nil {
 		return errors.New("this command is for torture to run, not for people")
 	}
-	clients, err := openLibrary(cfg.Python)
+	clients, err := cfg.open(agentPlan{caches: true, crashes: !cfg.Steady})
 	if err != nil {
 		return err
 	}

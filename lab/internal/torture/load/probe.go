@@ -39,7 +39,7 @@ type ProbeConfig struct {
 
 // Probes are the clients of one trial. They run in the caller's process, so
 // that what the caller measures of its own scheduling is true of them too.
-// Python clients are in a child of it, on the same cores.
+// Other languages' clients are in a child of it, on the same cores.
 type Probes struct {
 	probes []*probe
 	// inspector asks the replicas about each probe's lock, which a stranded probe cannot.
@@ -66,13 +66,13 @@ type probe struct {
 }
 
 // StartProbes returns once every probe holds its lock, in a new directory under
-// the layout's. They all dial from one address. For python, see Config.
-func StartProbes(ctx context.Context, layout Layout, replicas string, from netip.Addr, python string, configs []ProbeConfig) (*Probes, error) {
+// the layout's. They all dial from one address.
+func StartProbes(ctx context.Context, layout Layout, replicas string, from netip.Addr, language Language, configs []ProbeConfig) (*Probes, error) {
 	inspector, err := bastion.Dial(ctx, replicas, bastion.WithPlacement(bastion.Pinned), bastion.WithLease(time.Minute))
 	if err != nil {
 		return nil, err
 	}
-	clients, err := openLibrary(python)
+	clients, err := language.open(agentPlan{}) // an agent with a cache would be a cacher of every probe's file
 	if err != nil {
 		closeClient(goClient{inspector})
 		return nil, err

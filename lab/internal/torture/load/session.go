@@ -169,7 +169,9 @@ func (s *session) moveOn(ctx context.Context) bool {
 	s.visit.Store(&visit{room: room})
 	s.watch(record.ListEvent, room, 0)
 	s.watch(record.FileEvent, room, int(s.client.ID())%len(record.Files))
-	s.subscribe(ctx, room)
+	if s.hasFeeds() {
+		s.subscribe(ctx, room)
+	}
 	return true
 }
 

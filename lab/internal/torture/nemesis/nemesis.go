@@ -44,10 +44,9 @@ type Config struct {
 	Report                        func(format string, args ...any)
 
 	// Layout is where the probes of trials work, and ProbeIP the address that they dial from.
-	Layout  load.Layout
-	ProbeIP netip.Addr
-	// Python is as in load.Config, for the probes.
-	Python string
+	Layout   load.Layout
+	ProbeIP  netip.Addr
+	Language load.Language // of the probes
 	// Trials, unless it is empty, means no storms, and only trials of these kinds of fault.
 	Trials []string
 

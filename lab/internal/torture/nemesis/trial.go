@@ -92,7 +92,7 @@ func (s *scheduler) injectUnderProbes(f fault) (*record.Trial, error) {
 	configs := s.probeConfigs()
 	ctx, cancel := context.WithTimeout(s.injector.ctx, RecoverWithin)
 	defer cancel()
-	probes, err := load.StartProbes(ctx, s.Layout, Addresses(s.Members()), s.ProbeIP, s.Python, configs)
+	probes, err := load.StartProbes(ctx, s.Layout, Addresses(s.Members()), s.ProbeIP, s.Language, configs)
 	if err != nil {
 		if s.injector.ctx.Err() == nil {
 			s.violate("P10", fmt.Errorf("a cell that was well did not serve: %w", err))

@@ -99,13 +99,14 @@ public final class Session {
   /** Ends a claim, whether it is held, waiting or on its way. That goes on until it is done or the session ends. */
   Future<?> release(long claim) {
     return Threads.start(() -> {
-      while (true) {
+      for (boolean inDoubt = false; ; ) {
         try {
           var ticket = tickets.take(Tickets.ALL_LANES, Clock.NEVER, this::checkOpen);
           return change("Release", new Json().with("claim", claim), ticket, false, Clock.NEVER);
         } catch (BastionException e) {
+          inDoubt |= e.outcomeUnknown();
           if (lease().state().isFinal()) {
-            throw e;
+            throw inDoubt ? e.inDoubt() : e;
           }
           awaitChange(lease()); // or the session would keep a lock that nobody knows of
         }
