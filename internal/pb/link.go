@@ -10,6 +10,9 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
+// QueueTarget is how long calls should wait at a full master. Proxies keep the rest of a backlog: see relay/window.go.
+const QueueTarget = 20 * time.Millisecond
+
 // Limits of one Uplink.
 const (
 	MaxUplinkCalls = 256

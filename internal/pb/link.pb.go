@@ -396,7 +396,9 @@ type Downlink struct {
 	Fanouts  []*Fanout              `protobuf:"bytes,6,rep,name=fanouts,proto3" json:"fanouts,omitempty"`
 	Ended    []uint64               `protobuf:"fixed64,7,rep,packed,name=ended,proto3" json:"ended,omitempty"`
 	Replies  []*Replies             `protobuf:"bytes,8,rep,name=replies,proto3" json:"replies,omitempty"`
-	Taken    uint32                 `protobuf:"varint,9,opt,name=taken,proto3" json:"taken,omitempty"` // Uplinks of calls dealt with: the proxy may send as many more
+	Taken    uint32                 `protobuf:"varint,9,opt,name=taken,proto3" json:"taken,omitempty"` // Uplinks of calls dealt with: the proxy may send more
+	// With taken: for how long the last of those waited at the master, and at least 1. It is zero from a master of 1c4515cb.
+	WaitedMicros uint32 `protobuf:"varint,110,opt,name=waited_micros,json=waitedMicros,proto3" json:"waited_micros,omitempty"`
 	// A bulk batch has large replies and versions, and counts Uplinks of reads as taken. Others overtake it.
 	Bulk            bool       `protobuf:"varint,10,opt,name=bulk,proto3" json:"bulk,omitempty"`
 	Versions        *Versions  `protobuf:"bytes,11,opt,name=versions,proto3" json:"versions,omitempty"`
@@ -505,6 +507,13 @@ func (x *Downlink) GetReplies() []*Replies {
 func (x *Downlink) GetTaken() uint32 {
 	if x != nil {
 		return x.Taken
+	}
+	return 0
+}
+
+func (x *Downlink) GetWaitedMicros() uint32 {
+	if x != nil {
+		return x.WaitedMicros
 	}
 	return 0
 }
@@ -1978,7 +1987,7 @@ const file_link_proto_rawDesc = "" +
 	"\tLinkClaim\x12\x14\n" +
 	"\x05proxy\x18\x01 \x01(\x06R\x05proxy\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x10\n" +
-	"\x03via\x18\x03 \x01(\tR\x03via\"\xd4\x06\n" +
+	"\x03via\x18\x03 \x01(\tR\x03via\"\xf9\x06\n" +
 	"\bDownlink\x12*\n" +
 	"\x06report\x18\x01 \x01(\v2\x12.bastion.v1.ReportR\x06report\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12*\n" +
@@ -1988,7 +1997,8 @@ const file_link_proto_rawDesc = "" +
 	"\afanouts\x18\x06 \x03(\v2\x12.bastion.v1.FanoutR\afanouts\x12\x14\n" +
 	"\x05ended\x18\a \x03(\x06R\x05ended\x12-\n" +
 	"\areplies\x18\b \x03(\v2\x13.bastion.v1.RepliesR\areplies\x12\x14\n" +
-	"\x05taken\x18\t \x01(\rR\x05taken\x12\x12\n" +
+	"\x05taken\x18\t \x01(\rR\x05taken\x12#\n" +
+	"\rwaited_micros\x18n \x01(\rR\fwaitedMicros\x12\x12\n" +
 	"\x04bulk\x18\n" +
 	" \x01(\bR\x04bulk\x120\n" +
 	"\bversions\x18\v \x01(\v2\x14.bastion.v1.VersionsR\bversions\x12\x12\n" +

@@ -394,6 +394,13 @@ func (m *Downlink) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WaitedMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitedMicros))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.TermClock != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TermClock))
 		i--
@@ -2218,6 +2225,9 @@ func (m *Downlink) SizeVT() (n int) {
 	}
 	if m.TermClock != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TermClock))
+	}
+	if m.WaitedMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WaitedMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4292,6 +4302,25 @@ func (m *Downlink) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TermClock |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitedMicros", wireType)
+			}
+			m.WaitedMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WaitedMicros |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

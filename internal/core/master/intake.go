@@ -14,6 +14,7 @@ import (
 type linkCall struct {
 	from *link.Link
 	screenedCall
+	arrivedAt clock.Instant // only for the end of a batch
 }
 
 // An intake takes one shard's calls that are not queries. It refuses what it can, admits changes, and passes the rest to the coordinator.
@@ -98,7 +99,7 @@ func (in *intake) passOn(c linkCall) {
 // takeCall takes what an intake has passed on.
 func (m *Master) takeCall(c passedCall) {
 	if c.Call == nil {
-		c.from.Taken++
+		c.from.NoteTaken(c.arrivedAt)
 		return
 	}
 	if c.isAdmitted {

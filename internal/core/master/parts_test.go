@@ -164,13 +164,13 @@ func TestInterestsPassABacklogOfChanges(t *testing.T) {
 		b.add([]*change{{command: &pb.Command{Evict: 1}}})
 	}
 	b.addInterests(&interestGroup{size: maxGroupSize})
-	if reads, calls := b.hasRoom(); !reads || calls || len(b.unproposed[0].reads) != 1 {
+	if reads, calls := b.hasRoom(0); !reads || calls || len(b.unproposed[0].reads) != 1 {
 		t.Fatalf("room for reads: %v, and for calls: %v; the next entry has %d groups", reads, calls, len(b.unproposed[0].reads))
 	}
 	for range readsBacklog * proposalBytes / maxGroupSize {
 		b.addInterests(&interestGroup{size: maxGroupSize})
 	}
-	if reads, _ := b.hasRoom(); reads || b.unproposed[0].ofReads > interestsAhead {
+	if reads, _ := b.hasRoom(0); reads || b.unproposed[0].ofReads > interestsAhead {
 		t.Errorf("room for reads: %v; the next entry has %d of them", reads, b.unproposed[0].ofReads)
 	}
 }

@@ -49,7 +49,7 @@ func (rd *reader) Answer(now clock.Instant, q *shard.Query) {
 	case q.Call == nil:
 		rd.unpark(&q.Read)
 	case !isQuery(q.Call.Request):
-		rd.intake.take(now, linkCall{from.Link, screenedCall{q.Call, screenChange(q.Call)}})
+		rd.intake.take(now, linkCall{from: from.Link, screenedCall: screenedCall{q.Call, screenChange(q.Call)}})
 		return
 	default:
 		err = refuseCall(q.Call) // mutant:S4-lookUp

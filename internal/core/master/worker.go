@@ -207,10 +207,10 @@ func (w *worker) accept(a arrival, via *lease.Streak) {
 	}
 	w.shard.Add(batch)
 	for _, call := range a.others {
-		w.intake.calls.Push(linkCall{a.link, call})
+		w.intake.calls.Push(linkCall{from: a.link, screenedCall: call})
 	}
 	if a.IsBulk() && !a.Reads && !a.leasesOnly {
-		w.intake.calls.Push(linkCall{from: a.link})
+		w.intake.calls.Push(linkCall{from: a.link, arrivedAt: a.at})
 	}
 	if a.link.Standalone {
 		a.Locations = slices.DeleteFunc(a.Locations, func(l *pb.SessionLocation) bool { return isAdmin(w.state, l.Session) })

@@ -41,14 +41,3 @@ func TestKnownIssueClientThatCouldReachTheMasterWaitsForItsTurn(t *testing.T) {
 		return nil
 	})
 }
-
-func TestKnownIssueRoundTripThatGrowsALittleIsTakenForABusyMaster(t *testing.T) {
-	const trip = 45 * time.Millisecond
-	grown, steady := timeToSend(0, trip), timeToSend(trip, trip)
-	knownbug.Expect(t, func() error {
-		if grown > steady*5/4 {
-			return fmt.Errorf("the calls took %v to send, and %v by a link that had always been as slow", grown, steady)
-		}
-		return nil
-	})
-}

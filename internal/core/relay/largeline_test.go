@@ -15,7 +15,7 @@ type line struct {
 
 func lineOf(principals ...string) *line {
 	l := &line{now: clock.Instant(time.Hour)}
-	l.large.out[0] = largeWindowBytes
+	l.large.out = largeWindowBytes
 	for _, principal := range principals {
 		l.queueOnly(kindLargeChange, principal)
 	}
@@ -50,9 +50,9 @@ func TestAPlaceInLineIsKeptForAMinuteWithNoLargeChange(t *testing.T) {
 
 func TestATurnInLineIsCountedInBytes(t *testing.T) {
 	l := lineOf("a", "b")
-	l.large.noteSent("a", 0, largeWindowBytes-1)
+	l.large.noteSent("a", largeWindowBytes-1)
 	l.expectFirst(t, "a")
-	l.large.noteSent("a", 0, 1)
+	l.large.noteSent("a", 1)
 	l.expectFirst(t, "b")
 }
 

@@ -23,8 +23,8 @@ const (
 
 // A largeWindow counts the bytes of large changes.
 type largeWindow struct {
-	out     [maxInflight]int // in each batch that the master has yet to take, oldest first
-	taken   int              // lately, as of takenAt
+	out     int // that the master has yet to take
+	taken   int // lately, as of takenAt
 	takenAt clock.Instant
 
 	line   map[string]*placeInLine // by principal
@@ -44,18 +44,13 @@ func (w *largeWindow) latelyTaken(now clock.Instant) int {
 	return int(int64(w.taken) * left.Microseconds() / largeWindowTime.Microseconds())
 }
 
-// noteTaken takes the master's credit for some batches, and when the oldest of them was sent.
-func (w *largeWindow) noteTaken(now, sentAt clock.Instant, batches int) {
-	bytes := 0
-	for range min(batches, maxInflight) {
-		bytes += w.out[0]
-		copy(w.out[:], w.out[1:])
-		w.out[maxInflight-1] = 0
-	}
+// noteTaken takes the master's credit for some bytes, and for how long the oldest of their batches was out.
+func (w *largeWindow) noteTaken(now clock.Instant, age time.Duration, bytes int) {
 	if bytes == 0 {
 		return
 	}
-	if took := now.Sub(max(sentAt, w.takenAt)); took > largeWindowTime {
+	w.out -= bytes
+	if took := min(age, now.Sub(w.takenAt)); took > largeWindowTime {
 		bytes = int(time.Duration(bytes) * largeWindowTime / took)
 	}
 	w.taken = w.latelyTaken(now) + bytes
@@ -63,11 +58,7 @@ func (w *largeWindow) noteTaken(now, sentAt clock.Instant, batches int) {
 }
 
 func (w *largeWindow) isFull(now clock.Instant) bool {
-	room := largeWindowBytes + w.latelyTaken(now)
-	for _, bytes := range w.out {
-		room -= bytes
-	}
-	return room <= 0
+	return w.out >= largeWindowBytes+w.latelyTaken(now)
 }
 
 // findFirst brings the line up to date with the queue. It passes over those that are held back for another reason than room.
@@ -113,9 +104,8 @@ func (w *largeWindow) mustWait(now clock.Instant, principal string) bool {
 	return w.isFull(now) || w.first != nil && w.first != w.line[principal]
 }
 
-// noteSent counts a change in the given one of the batches that are out.
-func (w *largeWindow) noteSent(principal string, batch, bytes int) {
-	w.out[batch] += bytes
+func (w *largeWindow) noteSent(principal string, bytes int) {
+	w.out += bytes
 	if place := w.line[principal]; place != nil {
 		place.sent += bytes
 		if place.sent >= largeWindowBytes {

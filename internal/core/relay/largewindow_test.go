@@ -189,7 +189,7 @@ func TestNoBacklogOfLargeChangesIsPassedOverOrStuck(t *testing.T) {
 			for range 500 {
 				c.tick(100_000)
 			}
-			if u := &c.uplink; !u.priority.turns.IsEmpty() || u.large.out != [maxInflight]int{} || c.admission.usedBytes() != 0 {
+			if u := &c.uplink; !u.priority.turns.IsEmpty() || u.large.out != 0 || c.admission.usedBytes() != 0 {
 				t.Errorf("in the end %d bytes of calls are unanswered, and %v are out", c.admission.usedBytes(), u.large.out)
 			}
 		})

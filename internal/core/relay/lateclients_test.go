@@ -183,7 +183,7 @@ func (b *bottleneck) answerInBatches() {
 			replies.Ids = append(replies.Ids, call.Request.Id)
 		}
 		b.calls = nil
-		b.say(&pb.Downlink{Bulk: true, Taken: maxInflight, Replies: []*pb.Replies{replies}})
+		b.say(&pb.Downlink{Bulk: true, Taken: uint32(len(b.uplink.reads.batches)), Replies: []*pb.Replies{replies}})
 	}
 }
 

@@ -134,7 +134,7 @@ func TestACrowdKeepsNoOtherPrincipalFromLoggingIn(t *testing.T) {
 	f := newFleet(t, 0)
 	f.arrive(1, 1000, "fleet")
 	f.arrive(5000, 1, "other")
-	f.wait(sharedBatchInterval)
+	f.wait(4 * time.Millisecond)
 	if last := f.calls[len(f.calls)-1]; last.Client != 5000 || len(f.calls) != firstLoginWindow+1 {
 		t.Errorf("it sent %d Opens, of which the last is client %d's", len(f.calls), last.Client)
 	}

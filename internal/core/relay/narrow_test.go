@@ -69,7 +69,7 @@ func checkSlowCallIsSentOnce(size int) error {
 			w.relay.Connect(id, nil, 100)
 			s.Connected(w.now)
 		}
-		if w.relay.uplink.priority.inflight > 1 {
+		if w.relay.uplink.priority.out.calls > 1 {
 			return fmt.Errorf("after %v the call was on the link twice", w.now.Sub(began))
 		}
 	}

@@ -73,7 +73,7 @@ func TestFloodIsBoundedAndDelaysNobody(t *testing.T) {
 	if w.refused[0] != flood-maxClientCalls || w.refused[1] != 0 {
 		t.Fatalf("refused %v", w.refused)
 	}
-	if sent := w.callers(); len(sent) != maxInflight*maxBatchCalls || sent[1] != 1 {
+	if sent := w.callers(); len(sent) != fullBatches*maxBatchCalls || sent[1] != 1 {
 		t.Fatalf("sent %d calls, beginning %v; want one window, with the other client's second", len(sent), sent[:3])
 	}
 
@@ -187,7 +187,7 @@ func TestCallsAreShedOnlyIfTheyWouldTimeOutAndNeverSent(t *testing.T) {
 			t.Fatalf("%s refused %v, not %v", when, w.refused, want)
 		}
 	}
-	change(1, flooder, maxInflight*maxBatchCalls+backlogCalls, time.Second)
+	change(1, flooder, fullBatches*maxBatchCalls+backlogCalls, time.Second)
 	expect("at first", map[ClientID]int{})
 	change(1, patient, backlogCalls, 0)
 	change(200*time.Millisecond, flooder, 1, time.Second)

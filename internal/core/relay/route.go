@@ -1,6 +1,11 @@
 package relay
 
-import "github.com/tallowmere/bastion/internal/pb"
+import (
+	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
+)
 
 // A route is a router's links to one replica. See router.go.
 type route struct {
@@ -31,6 +36,7 @@ type link struct {
 	via    string     // the follower that carries it; empty if it is direct
 	report *pb.Report // the latest; nil until the replica has spoken
 
+	pingedAt      clock.Instant
 	pingsOut      int // that have yet to have a pong of their own
 	unanswered    int // pings since it last showed that it works both ways
 	healthyRounds int // rounds since it was last overdue, or was put to use
@@ -70,6 +76,14 @@ func (l *link) countRound(wanted bool) (ping bool) {
 		l.healthyRounds = 0
 	}
 	return ping
+}
+
+// pingDelay returns for how long the oldest ping has been out, if any is.
+func (l *link) pingDelay(now clock.Instant) time.Duration {
+	if l.pingsOut == 0 {
+		return 0
+	}
+	return now.Sub(l.pingedAt) + time.Duration(l.pingsOut-1)*pingEvery
 }
 
 func (l *link) overdue() bool { return l.unanswered >= raceAfter }

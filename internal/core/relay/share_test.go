@@ -56,7 +56,7 @@ func TestAPrincipalGetsNoMoreTurnsForHavingMoreSessions(t *testing.T) {
 func TestLittleOfAFloodIsSentAheadOfAnotherPrincipal(t *testing.T) {
 	const sessions = 3000
 	w := newTenants(sessions)
-	credit := func() { w.FromReplica("r1", &pb.Downlink{Epoch: 1, Taken: maxInflight}) }
+	credit := func() { w.FromReplica("r1", &pb.Downlink{Epoch: 1, Taken: fullBatches}) }
 	for id := range ClientID(sessions) {
 		w.ask(id, writeOf(1, nil))
 	}
@@ -75,7 +75,7 @@ func TestLittleOfAFloodIsSentAheadOfAnotherPrincipal(t *testing.T) {
 	}
 	credit()
 	w.Tick(clock.Instant(time.Second))
-	if sent := len(w.callers()); sent != maxInflight*maxBatchCalls {
+	if sent := len(w.callers()); sent != fullBatches*maxBatchCalls {
 		t.Errorf("once the principal was alone, %d calls were sent", sent)
 	}
 }
@@ -90,9 +90,9 @@ func TestLittleOfAFloodIsSentAheadOfAPrincipalAtAnotherProxy(t *testing.T) {
 	if sent := len(w.callers()); sent > 10 || !w.Shared() {
 		t.Errorf("while others were calling on the master, %d calls were sent at once", sent)
 	}
-	w.FromReplica("r1", &pb.Downlink{Epoch: 1, Taken: maxInflight})
+	w.FromReplica("r1", &pb.Downlink{Epoch: 1, Taken: fullBatches})
 	w.Tick(clock.Instant(time.Second))
-	if sent := len(w.callers()); sent != maxInflight*maxBatchCalls || w.Shared() {
+	if sent := len(w.callers()); sent != fullBatches*maxBatchCalls || w.Shared() {
 		t.Errorf("once the principal was alone, %d calls were sent", sent)
 	}
 }
@@ -141,7 +141,7 @@ func TestLargeChangesArePacedOnceRefusedOrBesideAnotherPrincipal(t *testing.T) {
 			for ids := w.callers(); len(ids) > 0; ids = w.callers() {
 				sent += len(ids)
 				replies := &pb.Replies{Reply: reply, Clients: ids, Ids: slices.Repeat([]uint64{1}, len(ids))}
-				w.FromReplica("r1", &pb.Downlink{Epoch: 1, Taken: maxInflight, Replies: []*pb.Replies{replies}})
+				w.FromReplica("r1", &pb.Downlink{Epoch: 1, Taken: fullBatches, Replies: []*pb.Replies{replies}})
 			}
 		}
 		for id := range ClientID(sessions) {
@@ -241,7 +241,7 @@ func TestRefusalsStopLargeChangesThatWereReleasedTogether(t *testing.T) {
 				taken := min(len(ids), room)
 				room, made, refused = room-taken, made+taken, refused+len(ids)-taken
 				ones := slices.Repeat([]uint64{1}, len(ids))
-				w.FromReplica("r1", &pb.Downlink{Epoch: 1, Taken: maxInflight, Replies: []*pb.Replies{
+				w.FromReplica("r1", &pb.Downlink{Epoch: 1, Taken: fullBatches, Replies: []*pb.Replies{
 					{Reply: &pb.Reply{}, Clients: ids[:taken], Ids: ones},
 					{Reply: &pb.Reply{Error: &pb.Error{Code: pb.Code_OVERLOADED}}, Clients: ids[taken:], Ids: ones},
 				}})

@@ -27,7 +27,7 @@ func TestLargeChangesThatWaitForTheirPaceAreShedInTime(t *testing.T) {
 	for now := clock.Instant(0); now < clock.Instant(600*time.Millisecond); now = now.Add(10 * time.Millisecond) {
 		w.Tick(now)
 		for more := true; more; {
-			w.FromReplica("r1", &pb.Downlink{Epoch: 1, Taken: maxInflight, Shared: true})
+			w.FromReplica("r1", &pb.Downlink{Epoch: 1, Taken: fullBatches, Shared: true})
 			ids := w.callers()
 			for _, id := range ids {
 				sent[id] = true

@@ -92,7 +92,7 @@ func (r *Router) isCongested(toMaster *route) bool {
 	return toMaster.slowness >= narrowSlowness && (r.callsWait(false) || u.priority.isBacklogged(now, u.large.isFull(now)) || u.reads.isBacklogged(now, false))
 }
 
-func (r *Router) hasCallsOut() bool { return r.relay.uplink.priority.inflight > 0 }
+func (r *Router) hasCallsOut() bool { return len(r.relay.uplink.priority.batches) > 0 }
 
 // showsProgress reports whether a batch from the master shows that the relay is getting through to it.
 func (r *Router) showsProgress(d *pb.Downlink) bool {

@@ -17,11 +17,6 @@ import (
 )
 
 const (
-	// Many proxies send smaller batches, so that the master's queues have about cellCalls
-	// reads in all, and as many other calls. There they wait in order, and none can overtake.
-	cellCalls     = 16 << 10
-	minBatchCalls = 32
-
 	// From largeChange on, a change costs more to carry than to decide. It delays all behind it on the link, even if it
 	// is then refused. So a principal's are paced while other principals are calling, and whenever the master refuses them.
 	largeChange    = 4 << 10
@@ -126,9 +121,8 @@ func (t turn) call() *call {
 
 // A callQueue has the reads that have yet to be sent, or the other calls.
 type callQueue struct {
-	batchWindow
+	creditWindow
 	turns share.Queue[kind, turn]
-	size  batchSize // always whole for reads, which do not wait for the master's loop
 }
 
 // push gives a client a turn, if it has a call for one.
@@ -159,14 +153,16 @@ func (u *uplink) credit(now clock.Instant, d *pb.Downlink) {
 	if d.Taken > 0 {
 		u.creditAt = now
 	}
+	waited, target := time.Duration(d.WaitedMicros)*time.Microsecond, pb.QueueTarget
+	if u.shared(now) {
+		target = sharedTarget
+	}
 	if d.Bulk {
-		u.reads.taken(now, int(d.Taken))
+		u.reads.taken(now, int(d.Taken), waited, target)
+		u.reads.earned = 0 // what a read costs is in its answer, of which the master's wait says nothing
 	} else {
-		if q := &u.priority; d.Taken > 0 && q.inflight > 0 {
-			q.size.noteTrip(now.Sub(q.inflightAt[0]) - max(q.quickest, u.pingDelay))
-		}
-		u.large.noteTaken(now, u.priority.inflightAt[0], int(d.Taken))
-		u.priority.taken(now, int(d.Taken))
+		age := u.priority.age(now)
+		u.large.noteTaken(now, age, u.priority.taken(now, int(d.Taken), waited, target).largeBytes)
 	}
 	if d.Shared {
 		u.sharedUntil = now.Add(callingFor)
@@ -231,48 +227,21 @@ func (u *uplink) mustWait(now clock.Instant, t turn) bool {
 	return t.class == classLargeChange && (u.isOverPace(now, principal) || u.large.mustWait(now, principal))
 }
 
-// canSendPriority reports whether calls other than reads are waiting, and the window has room for them.
-func (u *uplink) canSendPriority(now clock.Instant) bool {
-	q := &u.priority
-	return q.turns.Len() > 0 && q.open(now, u.shared(now), q.turns.Principals())
+func (u *uplink) demand(now clock.Instant, q *callQueue, proxies int) demand {
+	return demand{proxies: proxies, principals: q.turns.Principals(), isShared: u.shared(now), pingDelay: u.pingDelay}
 }
 
-// canSendReads is canSendPriority for reads and Forgets.
-func (u *uplink) canSendReads(now clock.Instant) bool {
-	q := &u.reads
-	return q.turns.Len() > 0 && q.open(now, u.shared(now), q.turns.Principals())
+// canSend reports whether calls are waiting in a queue, and its window has room for them. Proxies is how many the cell has.
+func (u *uplink) canSend(now clock.Instant, q *callQueue, proxies int) bool {
+	return q.turns.Len() > 0 && q.isOpen(now, u.demand(now, q, proxies))
 }
 
-// takePriority returns a batch, and the calls that have waited too long for it, which the caller must refuse.
-// Proxies is how many the cell has.
-func (u *uplink) takePriority(now clock.Instant, proxies int) (batch *pb.Uplink, shed []callRef) {
-	calls, shed := u.takeCalls(now, &u.priority, nil, proxies)
-	return u.seal(now, &pb.Uplink{Calls: calls}, &u.priority), shed
-}
-
-// takeReads is takePriority for reads and Forgets.
-func (u *uplink) takeReads(now clock.Instant, contents *contentCache, proxies int) (batch *pb.Uplink, shed []callRef) {
-	calls, shed := u.takeCalls(now, &u.reads, contents, proxies)
-	return u.seal(now, &pb.Uplink{Reads: true, Calls: calls}, &u.reads), shed
-}
-
-// seal counts a batch against its window, or returns nil if it is empty.
-func (u *uplink) seal(now clock.Instant, batch *pb.Uplink, q *callQueue) *pb.Uplink {
-	if !batch.IsBulk() {
-		return nil
-	}
-	batch.Epoch = u.epoch
-	q.sent(now)
-	q.spacing.leftNothing = q.turns.Len() == 0
-	return batch
-}
-
-// takeCalls takes a batch's worth from a queue. Only reads need the contents.
-func (u *uplink) takeCalls(now clock.Instant, q *callQueue, contents *contentCache, proxies int) (calls []*pb.Call, shed []callRef) {
-	shared := u.shared(now)
-	most := q.size.calls(proxies)
-	limit := q.limit(now, shared, q.turns.Principals(), u.pingDelay)
-	for size := 0; q.turns.Len() > 0 && len(calls) < most && size < limit; {
+// takeBatch returns a batch from a queue, or nil, and the calls that have waited too long for it, which the caller must refuse.
+func (u *uplink) takeBatch(now clock.Instant, q *callQueue, contents *contentCache, proxies int) (_ *pb.Uplink, shed []callRef) {
+	d := u.demand(now, q, proxies)
+	limit, sent := q.limit(now, d), sentBatch{at: now}
+	var calls []*pb.Call
+	for q.turns.Len() > 0 && !sent.fillsBatch() && q.out.isWithin(limit) {
 		isLarge, first := false, u.large.first
 		q.turns.Pop(func(t turn) (cost int) {
 			isLarge = t.class == classLargeChange
@@ -288,14 +257,17 @@ func (u *uplink) takeCalls(now clock.Instant, q *callQueue, contents *contentCac
 				return 0
 			case k.Read != nil:
 				k.cached = contents.get(k.Read)
-			case shared && t.class == classLargeChange:
+			case d.isShared && isLarge:
 				u.largeChanges.Charge(now, c.principal.GetName(), share.Cost(k.size, largePerSecond))
 			}
-			k.sent, q.queuedAt = true, k.queuedAt
+			k.sent = true
 			calls = append(calls, k.message(now, c))
-			size += k.size
+			l := loadOf(k)
+			sent.add(l, 1)
+			q.out.add(l, 1)
+			q.queued = now.Sub(k.queuedAt)
 			if isLarge {
-				u.large.noteSent(c.principal.GetName(), q.inflight, k.size)
+				u.large.noteSent(c.principal.GetName(), k.size)
 			}
 			return k.size
 		})
@@ -306,5 +278,10 @@ func (u *uplink) takeCalls(now clock.Instant, q *callQueue, contents *contentCac
 			break // its turn is over, and the master would take none of it until the next one's had come too
 		}
 	}
-	return calls, shed
+	if len(calls) == 0 {
+		return nil, shed
+	}
+	q.batches = append(q.batches, sent)
+	q.isFull = !q.out.isWithin(limit)
+	return &pb.Uplink{Epoch: u.epoch, Reads: q == &u.reads, Calls: calls}, shed
 }

@@ -63,7 +63,7 @@ func TestOnlyAThrottledPrincipalsChangesWait(t *testing.T) {
 		if sent := w.callers(); !slices.Equal(sent, []uint64{1, uint64(bystander)}) {
 			t.Errorf("sent the calls of clients %v", sent)
 		}
-		w.FromReplica("r1", &pb.Downlink{Epoch: 1, Taken: maxInflight})
+		w.FromReplica("r1", &pb.Downlink{Epoch: 1, Taken: fullBatches})
 		end(w)
 		if sent := w.callers(); !slices.Equal(sent, []uint64{0}) {
 			t.Errorf("after %s, sent the calls of clients %v", ending, sent)
@@ -90,7 +90,7 @@ func TestAHerdHasMoreInFlightOnlyIfTheMasterIsFar(t *testing.T) {
 	for name, c := range map[string]struct {
 		first       time.Duration
 		least, most int
-	}{"busy": {time.Millisecond, 20, 60}, "far": {slow, 200, maxBatchCalls}} {
+	}{"busy": {time.Millisecond, 80, 240}, "far": {slow, 800, fullBatches * maxBatchCalls}} {
 		w, now := newTenants(herd), clock.Instant(0)
 		step := func(d time.Duration, taken uint32) int {
 			now = now.Add(d)
@@ -104,11 +104,12 @@ func TestAHerdHasMoreInFlightOnlyIfTheMasterIsFar(t *testing.T) {
 		for id := range ClientID(herd) {
 			w.ask(id, writeOf(2, nil))
 		}
-		for range maxInflight {
-			step(sharedBatchInterval, 0)
+		for range fullBatches {
+			step(4*time.Millisecond, 0)
 		}
-		if sent := step(slow, 1); sent < c.least || sent > c.most {
-			t.Errorf("a %s master was sent a batch of %d calls, want %d to %d", name, sent, c.least, c.most)
+		step(slow, 1)
+		if out := w.uplink.priority.out.calls; out < c.least || out > c.most {
+			t.Errorf("a %s master has %d calls to take, want %d to %d", name, out, c.least, c.most)
 		}
 	}
 }
@@ -116,6 +117,13 @@ func TestAHerdHasMoreInFlightOnlyIfTheMasterIsFar(t *testing.T) {
 func TestANetworkThatTurnsSlowIsNotTakenForABusyMaster(t *testing.T) {
 	if took := timeToSend(0, 120*time.Millisecond); took > 3*time.Second {
 		t.Errorf("the calls took %v to send", took)
+	}
+}
+
+func TestARoundTripThatGrowsALittleIsNotTakenForABusyMaster(t *testing.T) {
+	const trip = 45 * time.Millisecond
+	if grown, steady := timeToSend(0, trip), timeToSend(trip, trip); grown > steady*5/4 {
+		t.Errorf("the calls took %v to send, and %v by a link that had always been as slow", grown, steady)
 	}
 }
 

@@ -17,7 +17,7 @@ type uplink struct {
 	epoch     uint64
 	number    uint64 // rises with each that a relay makes
 	startedAt clock.Instant
-	pingDelay time.Duration // at least so long a ping to it has now been out; pings wait behind no calls
+	pingDelay time.Duration // of the last ping to it, or more if the next has been out for longer; pings wait behind no calls
 	creditAt  clock.Instant // when the master last gave credit
 
 	isRenewalAwaited bool // one of keepAlives is of a client that awaitsRenewals

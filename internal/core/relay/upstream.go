@@ -166,11 +166,10 @@ func (r *Relay) Flush() {
 		r.toMaster(batch)
 	}
 	r.uplink.pause(r.now, r.holdsReads)
-	for r.uplink.canSendPriority(r.now) {
-		r.sendCalls(r.uplink.takePriority(r.now, len(r.cell.proxies)))
-	}
-	for r.uplink.canSendReads(r.now) {
-		r.sendCalls(r.uplink.takeReads(r.now, &r.contents, len(r.cell.proxies)))
+	for _, q := range [...]*callQueue{&r.uplink.priority, &r.uplink.reads} {
+		for r.uplink.canSend(r.now, q, r.Proxies()) {
+			r.sendCalls(r.uplink.takeBatch(r.now, q, &r.contents, r.Proxies()))
+		}
 	}
 }
 

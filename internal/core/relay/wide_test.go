@@ -436,11 +436,11 @@ func TestNewMasterIsSentManyWaitsForLocksByDegrees(t *testing.T) {
 	f.failover()
 	f.wait(time.Millisecond)
 	f.failover()
-	if len(f.calls) != minBatchCalls {
+	if len(f.calls) != fewAwaits {
 		t.Errorf("it was sent %d at once", len(f.calls))
 	}
 	for range awaitTicks {
-		f.say(&pb.Downlink{Taken: maxInflight})
+		f.say(&pb.Downlink{Taken: fullBatches})
 		f.wait(time.Millisecond)
 	}
 	sent := map[uint64]bool{}

@@ -1,12 +1,13 @@
 package relay
 
-// The master gives credit for each batch that it has taken, and a proxy has only so
-// many batches out at once. That keeps the master's queue short, so that it always reads
-// on and finds the urgent batches (L5). The rest waits here, where principals take turns.
+// A proxy has only a window of calls at the master, which gives credit for each batch that it has taken and says how
+// long that waited there. At the master calls wait in order, so the window is sized to keep that wait at a target.
+// The rest waits here, where principals and kinds of call take turns, and where a call can still be refused for certain (P8).
 //
-// Turns are not enough for a principal that makes one call at a time. It also waits behind
-// all that another has already sent: in the master's loop, in the log, and on the way back.
-// So while several principals are calling, batches are small, and only one is out for each that waits.
+// The window counts calls and not batches, so a master with time to spare makes nobody wait for credit, however far off it is.
+//
+// Turns are not enough for a principal that makes one call at a time. It also waits behind all that another has already sent.
+// So while several principals are calling the target is far shorter, and each is assured only of a modest rate.
 
 import (
 	"time"
@@ -16,20 +17,28 @@ import (
 )
 
 const (
-	// maxInflight is how many batches for one batchWindow may be out.
-	maxInflight   = 4
 	maxBatchCalls = pb.MaxUplinkCalls
 	maxBatchBytes = 512 << 10
 
-	// While several principals are calling, a batch has this much for each that is waiting.
-	sharedBatchBytes = 2 << 10
-	// So that a distant or busy master slows nobody to a crawl, each also gets this many bytes for
-	// every second since the last batch, and after sharedBatchInterval the next need not wait for credit.
-	minBytesPerSecond   = 2 << 20
-	sharedBatchInterval = 4 * time.Millisecond
-	// But a wait for a full window counts only this much, or as long as the network is known to take.
-	// Otherwise the slower a master became, the more it would be sent at once.
-	maxFullWait = 2 * sharedBatchInterval
+	// A window is at most fullBatches of the largest size. Many proxies have smaller ones, with about cellCalls in all.
+	fullBatches    = 4
+	maxWindowBytes = fullBatches * maxBatchBytes
+	cellCalls      = 16 << 10
+	minWindowCalls = 128
+	// However slow the master is, a principal that has it to itself may have this much out.
+	minWindowBytes = 32 << 10
+
+	// sharedTarget takes the place of pb.QueueTarget while several principals are calling.
+	sharedTarget = pb.QueueTarget / 10
+	// Each of them may then have turnBytes out, and assuredPerSecond for as long as credit takes.
+	// Of that time only maxAssuredWait more than the network's counts, or a slower master would be sent more.
+	turnBytes        = 2 << 10
+	assuredPerSecond = 2 << 20
+	maxAssuredWait   = 2 * pb.QueueTarget
+
+	// Each batch costs both ends a system call. So once fullBatches are out, those that are not full
+	// go this many to a round trip, and wait for credit only if it is so late that twice as many are out.
+	batchesPerTrip = 8
 
 	// stuckAfter is longer than any round trip at which a cell still serves.
 	stuckAfter = 2 * time.Second
@@ -38,68 +47,131 @@ const (
 	callingFor = 100 * time.Millisecond
 )
 
-// A batchWindow paces the batches of reads, or those of other calls.
-type batchWindow struct {
-	inflight   int                        // batches that the master has yet to take
-	sentAt     clock.Instant              // of the latest
-	inflightAt [maxInflight]clock.Instant // when each of those that are out was sent, oldest first
-	wasFilled  bool                       // by the latest
-	quickest   time.Duration              // that any batch has been out; zero until one has been taken
-	queuedAt   clock.Instant              // when the last call to be sent had come to the proxy
-	spacing    spacing
+// A load is the size of some calls.
+type load struct {
+	calls, bytes int
+	work         int // bytes, but at most largeChange for each call: the rest is the link's to carry, and costs the master little
+	largeBytes   int // of large changes
 }
 
-func (w *batchWindow) sent(now clock.Instant) {
-	w.inflightAt[w.inflight], w.sentAt = now, now
-	w.inflight++
-	w.wasFilled = w.inflight == maxInflight
-	if w.wasFilled {
-		w.spacing.filledAt = now
+func loadOf(k *call) load {
+	l := load{calls: 1, bytes: k.size, work: min(k.size, largeChange)}
+	if k.class() == classLargeChange {
+		l.largeBytes = k.size
 	}
+	return l
 }
 
-func (w *batchWindow) taken(now clock.Instant, batches int) {
-	batches = min(batches, w.inflight)
+func (l *load) add(more load, times int) {
+	l.calls += times * more.calls
+	l.bytes += times * more.bytes
+	l.work += times * more.work
+	l.largeBytes += times * more.largeBytes
+}
+
+func (l load) fillsBatch() bool { return l.calls >= maxBatchCalls || l.bytes >= maxBatchBytes }
+
+// isWithin reports whether a limit leaves room for another call.
+func (l load) isWithin(limit load) bool {
+	return l.calls < limit.calls && l.bytes < limit.bytes && l.work < limit.work
+}
+
+type sentBatch struct {
+	load
+	at clock.Instant
+}
+
+// A creditWindow paces the batches of reads, or those of other calls. The zero value is wide open.
+type creditWindow struct {
+	batches []sentBatch // that the master has yet to take, oldest first
+	out     load        // of those, and of the one that is being made
+
+	closedBy int // bytes of work less than maxWindowBytes for which the master has time
+	earned   int // the part of that which may be used beside other principals: twice what was lately out
+
+	quickest time.Duration // that any batch has been out; zero until one has been taken
+	isFull   bool          // the latest batch left no room, and no credit has come since
+	queued   time.Duration // for which the last call to be sent had waited at the proxy
+}
+
+// A demand is what a window's size depends on, besides the master's credit.
+type demand struct {
+	proxies    int // that the cell has
+	principals int // that have calls waiting for the window
+	isShared   bool
+	pingDelay  time.Duration
+}
+
+// limit returns how much may be out, at most one call over.
+func (w *creditWindow) limit(now clock.Instant, d demand) load {
+	limit := load{calls: min(max(cellCalls/max(d.proxies, 1), minWindowCalls), fullBatches*maxBatchCalls), bytes: maxWindowBytes}
+	size := maxWindowBytes - w.closedBy
+	if !d.isShared {
+		limit.work = minWindowBytes + size
+		return limit
+	}
+	assuredFor := min(w.age(now), maxAssuredWait+max(w.quickest, d.pingDelay))
+	limit.work = d.principals*(turnBytes+int(assuredFor*assuredPerSecond/time.Second)) + min(size, w.earned)
+	return limit
+}
+
+// age returns for how long the oldest batch has been out.
+func (w *creditWindow) age(now clock.Instant) time.Duration {
+	if len(w.batches) == 0 {
+		return 0
+	}
+	return max(now.Sub(w.batches[0].at), 0) // a frame may bear an earlier time than the last Tick
+}
+
+// isOpen reports whether a batch may be sent.
+func (w *creditWindow) isOpen(now clock.Instant, d demand) bool {
+	if n := len(w.batches); n >= fullBatches && !w.batches[n-1].fillsBatch() {
+		isDue := now.Sub(w.batches[n-1].at) > max(w.age(now), w.quickest)/batchesPerTrip
+		if !isDue || n >= 2*batchesPerTrip {
+			return false
+		}
+	}
+	return w.out.isWithin(w.limit(now, d))
+}
+
+// taken takes the master's credit for some batches, of which the last waited so long there, or zero if it does not say. It returns their load.
+func (w *creditWindow) taken(now clock.Instant, batches int, waited, target time.Duration) (credited load) {
+	batches = min(batches, len(w.batches))
 	if batches == 0 {
-		return
+		return credited
 	}
-	trip := max(now.Sub(w.inflightAt[batches-1]), 1)
-	w.spacing.noteTrip(trip)
+	for _, b := range w.batches[:batches] {
+		credited.add(b.load, 1)
+	}
+	trip := max(now.Sub(w.batches[batches-1].at), waited, 1)
 	if w.quickest == 0 || trip < w.quickest {
 		w.quickest = trip
 	}
-	copy(w.inflightAt[:], w.inflightAt[batches:])
-	w.inflight -= batches
+	if waited > 0 {
+		w.resize(credited.work, float64(trip-waited+target)/float64(trip))
+	}
+	w.batches = w.batches[:copy(w.batches, w.batches[batches:])]
+	w.out.add(credited, -1)
+	w.isFull = false
+	return credited
+}
+
+// resize takes credit for some work, and the ratio of the round trip that it should have had to the one that it did.
+// Over a round trip the window changes by that ratio, as FAST TCP's does, and gains a turn, so that busy proxies come to have equal ones.
+func (w *creditWindow) resize(work int, ratio float64) {
+	size := maxWindowBytes - w.closedBy
+	if ratio < 1 {
+		size = min(size, w.out.work)
+	}
+	size += int(float64(work)*(min(ratio, 2)-1)) + turnBytes*work/w.out.work
+	w.closedBy = maxWindowBytes - min(max(size, 0), maxWindowBytes)
+	w.earned = 2 * w.out.work
 }
 
 // isStuck reports whether the master has yet to take a batch that was sent long ago.
-func (w *batchWindow) isStuck(now clock.Instant) bool {
-	return w.inflight > 0 && now.Sub(w.inflightAt[0]) >= stuckAfter
-}
+func (w *creditWindow) isStuck(now clock.Instant) bool { return w.age(now) >= stuckAfter }
 
-// isBacklogged is isStuck, but also counts the time for which calls wait at the proxy while the window is full, of batches or of bytes.
-func (w *batchWindow) isBacklogged(now clock.Instant, isFullOfBytes bool) bool {
-	isFull := w.inflight == maxInflight || isFullOfBytes
-	return w.isStuck(now) || isFull && w.sentAt.Sub(w.queuedAt) >= stuckAfter/2
-}
-
-// open reports whether a batch may be sent, if so many principals have calls for it. Shared says that several are calling.
-func (w *batchWindow) open(now clock.Instant, shared bool, principals int) bool {
-	if w.inflight > 0 && max(now.Sub(w.sentAt), 0) < w.spacing.interval(now) && !shared {
-		return false
-	}
-	return w.inflight < maxInflight && (!shared || w.inflight < max(principals, 1) || now.Sub(w.sentAt) >= sharedBatchInterval)
-}
-
-// limit returns the size at which the next batch is full, if so many principals have calls for it.
-func (w *batchWindow) limit(now clock.Instant, shared bool, principals int, pingDelay time.Duration) int {
-	if !shared {
-		return maxBatchBytes
-	}
-	elapsed := min(max(now.Sub(w.sentAt), 0), time.Second) // a frame may bear an earlier time than the last Tick
-	if w.wasFilled {
-		elapsed = min(elapsed, max(maxFullWait, w.quickest, pingDelay))
-	}
-	assured := int(elapsed * minBytesPerSecond / time.Second)
-	return min(principals*(sharedBatchBytes+assured), maxBatchBytes)
+// isBacklogged is isStuck, but also counts the time for which calls wait at the proxy while this window is full, or that of large changes.
+func (w *creditWindow) isBacklogged(now clock.Instant, isFullOfLarge bool) bool {
+	return w.isStuck(now) || (w.isFull || isFullOfLarge) && w.queued >= stuckAfter/2
 }

@@ -42,7 +42,8 @@ type Link struct {
 
 // A Queue gathers what is to be sent on a link.
 type Queue struct {
-	Taken uint32 // batches for which the proxy has yet to be given credit
+	taken     uint32        // batches for which the proxy has yet to be given credit
+	arrivedAt clock.Instant // of the last of those
 
 	urgent *pb.Downlink   // renewals, invalidations and small replies
 	full   []*pb.Downlink // urgent batches that have no more room; they are sent first
@@ -144,10 +145,11 @@ func (t *Table) WithClients() (n int) {
 
 // A Turn is what all the batches of one Flush have in common.
 type Turn struct {
+	Now             clock.Instant
 	Epoch, Revision uint64
 	TermClock       int64
 	Shared          bool // several principals are calling (B3)
-	// A proxy may send as many more batches of each kind as were taken from it, if there is room for that kind.
+	// A proxy gets credit for the batches of each kind that were taken from it, if there is room for that kind.
 	RoomForReads, RoomForCalls bool
 }
 
@@ -159,8 +161,8 @@ func (t *Table) Flush(turn Turn, send func(to ID, batch *pb.Downlink)) {
 		if offers != nil {
 			l.full = append(l.full, &pb.Downlink{Fanouts: offers})
 		}
-		if l.Taken > 0 && turn.RoomForCalls {
-			l.batch(false).Taken, l.Taken = l.Taken, 0
+		if turn.RoomForCalls {
+			l.giveCredit(turn.Now, false)
 		}
 		l.flush(l.id, &turn, send)
 	}
@@ -173,11 +175,11 @@ func (t *Table) FlushShard(shard int, turn Turn, send func(to ID, batch *pb.Down
 			continue
 		}
 		q := l.OfShard
-		if q.Taken > 0 && turn.RoomForReads {
-			q.batch(true).Taken, q.Taken = q.Taken, 0
+		if turn.RoomForReads {
+			q.giveCredit(turn.Now, true)
 		}
 		q.flush(l.id, &turn, send)
-		owesCredit = owesCredit || q.Taken > 0
+		owesCredit = owesCredit || q.taken > 0
 	}
 	return owesCredit
 }

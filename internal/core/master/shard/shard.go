@@ -134,7 +134,7 @@ func (s *Shard) unpackQueries() {
 			s.queries.Push(Query{Call: call, Read: Read{Caller: link.Caller{Link: b.From}}})
 		}
 		if b.EarnsCredit {
-			b.From.OfShard.Taken++
+			b.From.OfShard.NoteTaken(b.ArrivedAt)
 		}
 	}
 }
