@@ -49,7 +49,7 @@ func newCPUBudget() cpuBudget {
 }
 
 // allowsRead reports whether a principal may make an expensive read now. Reads that wait are always
-// first in line, so they leave a part of the budget for changes, which cannot wait but must be sent again.
+// first in line, so they leave a part of the budget for the changes that cannot wait, but must be sent again.
 func (b *cpuBudget) allowsRead(now clock.Instant, principal string) bool {
 	return b.allows(now, principal, maxTurnCost/8, maxTimeOwed)
 }

@@ -50,11 +50,11 @@ func TestSmallButExpensiveRequestsAreSpreadOverTurns(t *testing.T) {
 				}
 			})
 		}
-		c.mostAnswers = 0
+		c.mostAnswers, c.mostAdmitted = 0, 0
 		c.settle()
 		atOnce := c.mostAnswers
 		if kind == "deep changes" {
-			atOnce = done // they are answered only later, as the log has room
+			atOnce = c.mostAdmitted // they are answered only later, as the log has room
 		}
 		if c.advance(5 * time.Second); atOnce > requests/2 || done != requests {
 			t.Errorf("of %d %s, %d were done in one turn and %d in the end", requests, kind, atOnce, done)

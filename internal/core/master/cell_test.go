@@ -57,16 +57,18 @@ type cell struct {
 	proxyLink     proxyLink
 	otherProxy    bool // see otherLink
 
-	logHeld, stalled bool
-	storeHeld        bool
-	skipping         bool           // the next master does not see the entries that are applied
-	fetches          []*state.Fetch // read, and not yet reported
-	uplinks, sent    []*pb.Uplink   // on their way; ever
-	clients          []*client
-	lastConn         relay.ClientID
-	overhear         func(*pb.Downlink) // takes what is sent on links other than the relay's
-	mostAnswers      int                // that any one turn has made
-	diagReply        *pb.Reply          // the last that the operator was sent
+	logHeld, stalled       bool
+	storeHeld              bool
+	skipping               bool           // the next master does not see the entries that are applied
+	fetches                []*state.Fetch // read, and not yet reported
+	uplinks, sent          []*pb.Uplink   // on their way; ever
+	clients                []*client
+	lastConn               relay.ClientID
+	overhear               func(*pb.Downlink) // takes what is sent on links other than the relay's
+	admitted, mostAdmitted int                // changes: as the last turn began, and the most that any turn has added
+
+	mostAnswers int       // that any one turn has made
+	diagReply   *pb.Reply // the last that the operator was sent
 }
 
 type client struct {
@@ -308,6 +310,7 @@ func (c *cell) runMaster() (busy bool) {
 		c.master.Receive(c.now, link, up)
 	}
 	c.uplinks = nil
+	c.mostAdmitted = max(c.mostAdmitted, c.master.AdmittedChanges()-c.admitted)
 	c.master.Propose(c.now, func(data []byte) bool {
 		c.log = append(c.log, slices.Clone(data))
 		return true
@@ -316,6 +319,7 @@ func (c *cell) runMaster() (busy bool) {
 		c.master.Applied(c.now, c.apply(c.log[0]))
 	}
 	busy = c.runStore() || busy
+	c.admitted = c.master.AdmittedChanges() // a turn begins with the Flush
 	c.master.Flush(func(to master.LinkID, d *pb.Downlink) {
 		for _, r := range d.Replies {
 			if r.Reply.Error == nil {

@@ -1,9 +1,11 @@
 package master
 
-// A listing, an Inspect or a Revalidate that is over its principal's budget of time (budget.go) waits here
+// A listing, an Inspect, a Revalidate or a Txn that is over its principal's budget of time (budget.go) waits here
 // for a later turn. To refuse it would cost the proxy and the client more than to answer it, and it would only come back.
 
 import (
+	"time"
+
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/master/link"
 	"github.com/tallowmere/bastion/internal/core/master/shard"
@@ -37,6 +39,18 @@ func (rd *reader) deferCall(from link.Caller, sess *state.Session, size int, dec
 // deferRead is a function of its own so that only a read which waits is moved to the heap.
 func (rd *reader) deferRead(sess *state.Session, r shard.Read) {
 	rd.deferCall(r.Caller, sess, r.SizeVT(), func(now clock.Instant, _ *state.Session) { rd.read(now, r) })
+}
+
+// deferChange keeps a change that has not been admitted. To the rest of the master it is one that the network has delayed.
+func (rd *reader) deferChange(since clock.Instant, from link.Caller, sess *state.Session, call linkCall) {
+	rd.deferCall(from, sess, call.change.size, func(now clock.Instant, sess *state.Session) {
+		if timeout := time.Duration(call.Request.Timeout); timeout > 0 && now.Sub(since) > timeout {
+			from.Fail(errOverloaded) // its caller has gone
+			return
+		}
+		call.change.hasHadTurn = true
+		rd.intake.change(now, from, sess, call)
+	})
 }
 
 // isWaiting reports whether BeginTurn has anything to do.

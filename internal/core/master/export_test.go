@@ -8,3 +8,6 @@ func FitsByDefault(weight state.Weight, limit state.Footprint) bool {
 	p.fit(limit)
 	return p.refuse("", state.Memory{Cell: weight, Principal: weight}, toCache) == nil
 }
+
+// AdmittedChanges returns how many of clients' changes are admitted and not yet finished.
+func (m *Master) AdmittedChanges() int { return m.admission.changes.Len() }

@@ -28,6 +28,7 @@ type intake struct {
 	busiest     *busiest
 	tracer      *changeTracer
 	results     *results
+	reader      *reader // of the same shard, which keeps what is put off
 
 	calls      shard.Queue[linkCall]
 	prefetcher state.WritePrefetcher
