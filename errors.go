@@ -2,7 +2,9 @@ package bastion
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"time"
 
 	"github.com/tallowmere/bastion/internal/core/session"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -36,8 +38,9 @@ var (
 	// ErrUnavailable means that the context ended. The call had no effect, unless
 	// the error is ErrUnknownOutcome too, as that of an Acquire can be.
 	ErrUnavailable = kind(pb.Code_UNAVAILABLE, "no answer from the cell")
-	// ErrOverloaded means that the cell is too far behind to make a change by the
-	// context's deadline, and has not made it. Without a deadline a change waits its turn.
+	// ErrOverloaded means that the cell is too far behind to make a change by the context's deadline, and has not made it.
+	// Without a deadline a change waits its turn, unless it would join a queue that is over a second long and still growing.
+	// See [RetryAfter].
 	ErrOverloaded error = session.ErrOverloaded
 	// ErrDamaged means that a file is there, but that the only disk of a cell of one cannot read its
 	// contents. The cell keeps trying. The file's Stat can be read, and it can be written again or deleted.
@@ -55,6 +58,13 @@ var (
 	ErrClosed   error = session.ErrClosed
 	ErrReleased error = session.ErrReleased
 )
+
+// RetryAfter returns how long to leave before a change that failed with [ErrOverloaded] is made again. For other errors it is zero.
+func RetryAfter(err error) time.Duration {
+	var overload session.Overload
+	errors.As(err, &overload)
+	return overload.RetryAfter
+}
 
 func kind(code pb.Code, text string) error { return &pb.Error{Code: code, Message: text} }
 

@@ -29,15 +29,16 @@ var groups = map[string][]string{
 
 // coreImports has the cores that each core may import. One that is not listed imports none.
 var coreImports = map[string][]string{
-	"state":  {"share"},
-	"master": {"feed", "flat", "share", "state", "stats", "wide", "link", "lease", "shard", "slow"},
-	"feed":   {"share"},
-	"lease":  {"share", "state", "link"},
-	"shard":  {"share", "state", "link", "lease"},
-	"node":   {"state", "master", "slow", "consensus"},
-	"dial":   {"session"},
-	"relay":  {"share"},
-	"zk":     {"share", "jute"},
+	"state":   {"share"},
+	"master":  {"feed", "flat", "share", "state", "stats", "wide", "link", "lease", "shard", "slow"},
+	"feed":    {"share"},
+	"lease":   {"share", "state", "link"},
+	"shard":   {"share", "state", "link", "lease"},
+	"node":    {"state", "master", "slow", "consensus"},
+	"dial":    {"session"},
+	"relay":   {"backlog", "share"},
+	"session": {"backlog"},
+	"zk":      {"share", "jute"},
 }
 
 var impure = []string{"net", "os", "sync", "sync/atomic", "context", "crypto/rand", "syscall"}
@@ -116,7 +117,7 @@ func TestClientBringsNoServerWithIt(t *testing.T) {
 	out, err := exec.Command("go", "list", "-deps", "-f", "{{if not .Standard}}{{.ImportPath}}{{end}}", ".").Output()
 	is(t, err, nil)
 	allowed := []string{"google.golang.org/protobuf/", "github.com/planetscale/vtprotobuf/", "golang.org/x/sys/"}
-	for _, pkg := range []string{"address", "budget", "clock", "listing", "name", "pb", "prefetch", "dialer", "version", "core/dial", "core/session", "net/fair", "net/trust", "net/wire"} {
+	for _, pkg := range []string{"address", "budget", "clock", "listing", "name", "pb", "prefetch", "dialer", "version", "core/backlog", "core/dial", "core/session", "net/fair", "net/trust", "net/wire"} {
 		allowed = append(allowed, module+"/internal/"+pkg)
 	}
 	for dep := range strings.FieldsSeq(string(out)) {

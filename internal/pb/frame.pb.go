@@ -693,7 +693,8 @@ type ServerFrame struct {
 	// for cut_off, but only a few times for one call, since every link may be as narrow and each move starts it again.
 	Congested bool `protobuf:"varint,46,opt,name=congested,proto3" json:"congested,omitempty"`
 	// Each of the replies is OVERLOADED because the proxy had no room for its request. That sending went no further.
-	NoRoom bool `protobuf:"varint,47,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"`
+	NoRoom           bool   `protobuf:"varint,47,opt,name=no_room,json=noRoom,proto3" json:"no_room,omitempty"`
+	RetryAfterMillis uint32 `protobuf:"varint,110,opt,name=retry_after_millis,json=retryAfterMillis,proto3" json:"retry_after_millis,omitempty"` // with a reply that is shed: there is little hope for another try before then
 	// With pong, which may come unasked: the wait is expected, so keep this connection, and ping seldom. Either the
 	// Open has a place in a queue that is moving, or there is an outage, and other clients are trying the replicas.
 	Stay          bool   `protobuf:"varint,90,opt,name=stay,proto3" json:"stay,omitempty"`
@@ -871,6 +872,13 @@ func (x *ServerFrame) GetNoRoom() bool {
 		return x.NoRoom
 	}
 	return false
+}
+
+func (x *ServerFrame) GetRetryAfterMillis() uint32 {
+	if x != nil {
+		return x.RetryAfterMillis
+	}
+	return 0
 }
 
 func (x *ServerFrame) GetStay() bool {
@@ -1190,7 +1198,7 @@ const file_frame_proto_rawDesc = "" +
 	"\bfragment\x18( \x01(\fR\bfragment\x12#\n" +
 	"\rlast_fragment\x18) \x01(\bR\flastFragment\x12'\n" +
 	"\x0freply_allowance\x18* \x01(\rR\x0ereplyAllowance\x12\x18\n" +
-	"\areceipt\x18\a \x01(\bR\areceipt\"\xf9\x05\n" +
+	"\areceipt\x18\a \x01(\bR\areceipt\"\xa7\x06\n" +
 	"\vServerFrame\x12+\n" +
 	"\areplies\x18\x01 \x03(\v2\x11.bastion.v1.ReplyR\areplies\x12-\n" +
 	"\arenewal\x18\x02 \x01(\v2\x13.bastion.v1.RenewalR\arenewal\x12>\n" +
@@ -1212,7 +1220,8 @@ const file_frame_proto_rawDesc = "" +
 	"\bfragment\x18, \x01(\fR\bfragment\x12#\n" +
 	"\rlast_fragment\x18- \x01(\bR\flastFragment\x12\x1c\n" +
 	"\tcongested\x18. \x01(\bR\tcongested\x12\x17\n" +
-	"\ano_room\x18/ \x01(\bR\x06noRoom\x12\x12\n" +
+	"\ano_room\x18/ \x01(\bR\x06noRoom\x12,\n" +
+	"\x12retry_after_millis\x18n \x01(\rR\x10retryAfterMillis\x12\x12\n" +
 	"\x04stay\x18Z \x01(\bR\x04stay\x12#\n" +
 	"\rwants_receipt\x18\v \x01(\bR\fwantsReceipt\x12\x1a\n" +
 	"\brevision\x18\x0f \x01(\x04R\brevision\"\xed\x01\n" +

@@ -641,6 +641,13 @@ func (m *ServerFrame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RetryAfterMillis != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetryAfterMillis))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Notice != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Notice))
 		i--
@@ -1408,6 +1415,9 @@ func (m *ServerFrame) SizeVT() (n int) {
 	}
 	if m.Notice != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Notice))
+	}
+	if m.RetryAfterMillis != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetryAfterMillis))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3618,6 +3628,25 @@ func (m *ServerFrame) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Notice |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetryAfterMillis", wireType)
+			}
+			m.RetryAfterMillis = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetryAfterMillis |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -333,7 +333,9 @@ type Request struct {
 	History    *HistoryQuery `protobuf:"bytes,67,opt,name=history,proto3" json:"history,omitempty"`
 	ZkRead     *ZKCall       `protobuf:"bytes,48,opt,name=zk_read,json=zkRead,proto3" json:"zk_read,omitempty"` // from cell version 5
 	// Optional, and for operators only: how long a change has been unanswered, when it is first sent on a later connection.
-	WaitedMillis  uint32 `protobuf:"varint,68,opt,name=waited_millis,json=waitedMillis,proto3" json:"waited_millis,omitempty"`
+	WaitedMillis uint32 `protobuf:"varint,68,opt,name=waited_millis,json=waitedMillis,proto3" json:"waited_millis,omitempty"`
+	// For a change with no timeout: its caller would rather have it shed than join a queue that keeps growing.
+	MayShed       bool `protobuf:"varint,110,opt,name=may_shed,json=mayShed,proto3" json:"may_shed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -492,6 +494,13 @@ func (x *Request) GetWaitedMillis() uint32 {
 		return x.WaitedMillis
 	}
 	return 0
+}
+
+func (x *Request) GetMayShed() bool {
+	if x != nil {
+		return x.MayShed
+	}
+	return false
 }
 
 // A Reply answers the request of the same id.
@@ -3879,7 +3888,7 @@ var File_request_proto protoreflect.FileDescriptor
 const file_request_proto_rawDesc = "" +
 	"\n" +
 	"\rrequest.proto\x12\n" +
-	"bastion.v1\x1a\rhistory.proto\x1a\x0equestion.proto\x1a\x0fzookeeper.proto\"\xd7\x05\n" +
+	"bastion.v1\x1a\rhistory.proto\x1a\x0equestion.proto\x1a\x0fzookeeper.proto\"\xf2\x05\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x04open\x18\x02 \x01(\v2\x10.bastion.v1.OpenR\x04open\x12$\n" +
@@ -3901,7 +3910,8 @@ const file_request_proto_rawDesc = "" +
 	"\x04feed\x18\x0f \x01(\v2\x10.bastion.v1.FeedR\x04feed\x122\n" +
 	"\ahistory\x18C \x01(\v2\x18.bastion.v1.HistoryQueryR\ahistory\x12+\n" +
 	"\azk_read\x180 \x01(\v2\x12.bastion.v1.ZKCallR\x06zkRead\x12#\n" +
-	"\rwaited_millis\x18D \x01(\rR\fwaitedMillis\"\xca\x06\n" +
+	"\rwaited_millis\x18D \x01(\rR\fwaitedMillis\x12\x19\n" +
+	"\bmay_shed\x18n \x01(\bR\amayShed\"\xca\x06\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x05error\x18\x02 \x01(\v2\x11.bastion.v1.ErrorR\x05error\x12*\n" +

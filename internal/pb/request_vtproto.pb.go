@@ -49,6 +49,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MayShed {
+		i--
+		if m.MayShed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.WaitedMillis != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitedMillis))
 		i--
@@ -3477,6 +3489,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.WaitedMillis != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WaitedMillis))
 	}
+	if m.MayShed {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5307,6 +5322,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 110:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayShed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayShed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -12,12 +12,11 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion"
-	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 // In each second a real cell is offered three times the most that it has done in one, by callers that set no deadline.
 // So the test overloads any design of master on any machine, and passes once the excess is refused in time.
-func TestKnownIssueChangesQueueForAsLongAsTheMasterIsFull(t *testing.T) {
+func TestAFullMasterRefusesTheExcessInTime(t *testing.T) {
 	const servedWithin, seconds = 5 * time.Second, 20
 	c := startCell(t, setup{lease: roomy.lease, grace: roomy.grace, size: 3})
 	commit := heavyCommits(c, c.addProxy())
@@ -46,15 +45,12 @@ func TestKnownIssueChangesQueueForAsLongAsTheMasterIsFull(t *testing.T) {
 		best = max(best, last)
 	}
 	calls.Wait()
-	knownbug.Expect(t, func() error {
-		if late.Load() > 0 {
-			return fmt.Errorf("offered three times its %d changes a second, the cell neither made nor refused one for %v", best, servedWithin)
-		}
-		if last < best/2 {
-			return fmt.Errorf("the overloaded cell fell from %d changes a second to %d", best, last)
-		}
-		return nil
-	})
+	if late.Load() > 0 {
+		t.Fatalf("offered three times its %d changes a second, the cell neither made nor refused one for %v", best, servedWithin)
+	}
+	if last < best/2 {
+		t.Errorf("the overloaded cell fell from %d changes a second to %d", best, last)
+	}
 }
 
 // heavyCommits returns a function that makes its nth change, through one of many sessions. Each costs the master much, and its caller little.

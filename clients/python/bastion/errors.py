@@ -81,6 +81,9 @@ class Unavailable(Error):
 class Overloaded(Error):
     """The cell is too far behind to make the change within its timeout, and has not made it."""
 
+    retry_after: float = 0.0
+    """How many seconds to leave before it is made again."""
+
 
 class UnknownOutcome(Error):
     """A change was sent, and the timeout passed or the session ended before its answer came.

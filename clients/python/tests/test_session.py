@@ -630,6 +630,11 @@ class Changes(SessionTest):
         self.reply(self.requests()[0], error=shed)
         self.assertResults(errors.Overloaded)
 
+    def test_a_shed_change_says_when_to_try_again(self):
+        self.commit(deadline=self.now + SECOND)
+        self.receive(replies=[m.Reply(id=self.sent().id, error=m.Error(Code.OVERLOADED, shed=True))], retry_after_millis=250)
+        self.assertEqual(self.results[-1].retry_after, 0.25)
+
     def test_a_change_that_only_proxies_have_refused_has_had_no_effect(self):
         no_room, shed = m.Error(Code.OVERLOADED), m.Error(Code.OVERLOADED, shed=True)
         for refusals in [no_room, shed], [no_room] * 3, [m.Error(Code.OVERLOADED), no_room, shed]:

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tallowmere/bastion/internal/core/session"
 	"github.com/tallowmere/bastion/internal/net/wire"
@@ -27,7 +28,7 @@ func (c *cell) loseRace(client, file string, names []string) {
 	c.script(client + " create " + file)
 	for _, name := range names {
 		ops := []*pb.Op{{Kind: pb.Op_CREATE, Path: file}, {Kind: pb.Op_WRITE, Path: name}}
-		c.client(client).session.Change(c.now, &pb.Txn{Ops: ops}, func(*pb.Reply, error) {})
+		c.client(client).session.ChangeBy(c.now, c.now.Add(time.Hour), &pb.Txn{Ops: ops}, func(*pb.Reply, error) {}) // so that none is refused
 	}
 	c.settle()
 }

@@ -5,18 +5,20 @@ package relay
 // So a call that says how long its caller will wait is shed if it has no hope,
 // and the caller is told for certain that it had no effect.
 //
-// A caller that will wait for ever is never shed: it would only send again,
-// and that costs more than to hold its call. master/admission.go has the steps after this one.
+// A caller that has no deadline is shed only if it has said that it may be, and its principal's queue keeps growing: see backlog.Queue.
+// Any other would only send again, and that costs more than to hold its call. master/admission.go has the steps after this one.
 //
 // A call that only finds no room is refused but not shed, and its caller sends it
 // again after a pause. A full pool says nothing of how long the wait will be.
 // That refusal is certain too, and says so, or the caller could never again be sure that its change had no effect.
 
 import (
+	"maps"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/budget"
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/backlog"
 	"github.com/tallowmere/bastion/internal/core/share"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -57,11 +59,15 @@ type admission struct {
 	// room, those that free something or repair the cell draw on the reserve.
 	calls, reserve *share.Pool
 	errPoolFull    *pb.Reply
+
+	// A principal's backlog has one change of each client. They take turns, so it is their number that makes others wait, and each bounds its own queue.
+	backlogs map[string]*backlog.Queue
 }
 
 func newAdmission(b budget.Server) admission {
 	return admission{
 		calls: share.NewPool(b.Calls()), reserve: share.NewPool(b.CallsReserve()),
+		backlogs:    map[string]*backlog.Queue{},
 		errPoolFull: noRoomReply("this principal has used its share of the proxy's %d MiB for unanswered requests; try again", b.Calls()>>20),
 	}
 }
@@ -74,34 +80,69 @@ func (a admission) isNoRoom(reply *pb.Reply) bool {
 func (a admission) usedBytes() int { return a.calls.Used() + a.reserve.Used() }
 
 // admit returns a call that is charged for a new request, or else the reply that turns the request away.
+// One that is shed should be tried again when the queue that it met has had time to pass.
 // The size is that on the wire, and creditAt is when the master last took a batch.
-func (a admission) admit(now clock.Instant, c *client, request *pb.Request, size int, creditAt clock.Instant) (*call, *pb.Reply) {
+func (a admission) admit(now clock.Instant, c *client, request *pb.Request, size int, creditAt clock.Instant) (_ *call, refusal *pb.Reply, retryAfter time.Duration) {
 	size += overhead(request)
 	k := &call{Request: request, size: size, queuedAt: now}
 	switch q := request.Question; {
 	case c.principal.GetRole() == pb.Principal_BACKUP && (request.Open != nil || !request.Status): // mutant:backup-admit
-		return nil, errOnlyBackup
+		return nil, errOnlyBackup, 0
 	case request.Open != nil && c.principal.GetRole().IsServer():
-		return nil, errServer
+		return nil, errServer, 0
 	case q != nil && !q.Stats && c.principal.GetRole() != pb.Principal_ADMIN:
-		return nil, errNotAdmin
+		return nil, errNotAdmin, 0
 	case c.calls.len() >= maxClientCalls, c.callBytes+size > maxClientBytes:
-		return nil, errClientFull
+		return nil, errClientFull, 0
 	case now.Sub(creditAt) < stalledAfter && wouldTimeOut(now, request, c.unsent.calls[k.class()]):
-		return nil, errOverloaded
+		return nil, errOverloaded, now.Sub(c.unsent.calls[k.class()][0].queuedAt)
 	}
 	charge, ok := a.calls.Take(c.principal.GetName(), size)
 	if !ok && mayUseReserve(request) {
 		charge, ok = a.reserve.Take(c.principal.GetName(), size)
 	}
 	if !ok {
-		return nil, a.errPoolFull
+		return nil, a.errPoolFull, 0
 	}
 	k.charge = charge
+	if retryAfter = a.joinBacklog(now, c, k); retryAfter > 0 {
+		k.charge.Release()
+		return nil, errOverloaded, retryAfter
+	}
 	if c.readWait > 0 && k.class() == classLargeChange {
 		k.readWait = c.readWait
 	}
-	return k, nil
+	return k, nil, 0
+}
+
+// joinBacklog returns zero, unless a call must be shed.
+func (a admission) joinBacklog(now clock.Instant, c *client, k *call) (retryAfter time.Duration) {
+	if !k.MayShed || c.isInBacklog {
+		return 0
+	}
+	b := a.backlogs[c.principal.GetName()]
+	if b == nil {
+		b = &backlog.Queue{}
+		a.backlogs[c.principal.GetName()] = b
+	}
+	if retryAfter = b.Admit(now); retryAfter == 0 {
+		k.backlog = b
+		c.isInBacklog = true
+	}
+	return retryAfter
+}
+
+func (a admission) forgetIdle() {
+	maps.DeleteFunc(a.backlogs, func(_ string, b *backlog.Queue) bool { return b.Len() == 0 })
+}
+
+// release gives back what admit took for a call.
+func (k *call) release(c *client) {
+	k.charge.Release()
+	if k.backlog != nil {
+		k.backlog.Remove()
+		c.isInBacklog = false
+	}
 }
 
 func mayUseReserve(request *pb.Request) bool {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/backlog"
 	"github.com/tallowmere/bastion/internal/core/share"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -59,6 +60,7 @@ type client struct {
 	// Other parts keep these here, to save a lookup for each frame.
 	cache                    clientCache
 	hasLeft, listedAsWaiting bool          // the clientLists'
+	isInBacklog              bool          // the admission's
 	awaitsLogin              bool          // the loginQueues'
 	scoutedAt                clock.Instant // the scouts'
 	patience                 patience      // likewise
@@ -74,7 +76,8 @@ type client struct {
 type call struct {
 	*pb.Request
 	size          int
-	charge        share.Charge // for that size
+	charge        share.Charge   // for that size
+	backlog       *backlog.Queue // in which it is counted, or nil
 	queuedAt      clock.Instant
 	readWait      time.Duration // before that; only a large change has it
 	sent          bool          // to any master
@@ -116,7 +119,7 @@ func (t *clientTable) remove(id ClientID) {
 		c.current = false
 	}
 	for _, k := range c.calls.all() {
-		k.charge.Release()
+		k.release(c)
 	}
 	c.calls, c.opening = smallMap[*call]{}, nil
 	c.unsent.dropCalls() // it may stay in the uplink's queues for a while
@@ -251,7 +254,7 @@ func (c *client) removeCall(k *call) {
 	if k == c.opening {
 		c.opening = nil
 	}
-	k.charge.Release()
+	k.release(c)
 }
 
 // message returns a client's call as the master is sent it.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/backlog"
 	"github.com/tallowmere/bastion/internal/core/session"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/test/knownbug"
@@ -97,6 +98,43 @@ func TestTheMastersRefusalIsNotMarkedAsNoRoom(t *testing.T) {
 		w.answer(0, id, refusal)
 		if w.refused[0] != i+1 || w.last.NoRoom || w.last.Replies[0].Error.Shed {
 			t.Errorf("the master said %q, and the client was sent %v", refusal.Error.Message, w.last)
+		}
+	}
+}
+
+// Each client has one write, and the master takes a third as many as come.
+func TestAFleetsGrowingQueueIsShedOnlyIfItsCallersAllow(t *testing.T) {
+	const perStep, steps, step = 30, 800, 10 * time.Millisecond
+	for _, mayShed := range []bool{true, false} {
+		w := newRecorder(perStep * steps)
+		w.announce("r1", 1)
+		sent, shed := []uint64{}, map[uint64]bool{}
+		for i := range steps {
+			now := clock.Instant(time.Duration(i) * step)
+			w.Tick(now)
+			for id := ClientID(i * perStep); id < ClientID((i+1)*perStep); id++ {
+				write := writeOf(1, nil)
+				write.MayShed = mayShed
+				w.FromClient(now, id, &pb.ClientFrame{Requests: []*pb.Request{write}})
+				if w.refused[id] > 0 {
+					shed[uint64(id)] = true
+					if err := w.last.Replies[0].Error; !err.Shed || int64(w.last.RetryAfterMillis) < backlog.MaxWait.Milliseconds() {
+						t.Fatalf("it was told %v", w.last)
+					}
+				}
+			}
+			sent = append(sent, w.callers()...)
+			for _, id := range sent[:perStep/3] {
+				if shed[id] {
+					t.Fatalf("the write of client %d was both shed and sent (P8)", id)
+				}
+				w.answer(ClientID(id), 1, &pb.Reply{})
+			}
+			sent = sent[perStep/3:]
+			w.FromReplica("r1", &pb.Downlink{Epoch: 1, Taken: uint32(len(w.uplink.priority.batches))})
+		}
+		if isBounded := len(sent) <= perStep/3*int(2*backlog.MaxWait/step); isBounded != mayShed || len(shed) > 0 != mayShed {
+			t.Errorf("may shed %v: %d were shed, and %d still wait", mayShed, len(shed), len(sent))
 		}
 	}
 }

@@ -135,9 +135,9 @@ func (r *Relay) startCall(c *client, request *pb.Request) {
 	size := request.SizeVT()
 	r.stats.Requests++
 	r.stats.RequestBytes += uint64(size)
-	k, refusal := r.admission.admit(r.now, c, request, size, r.uplink.creditAt)
+	k, refusal, retryAfter := r.admission.admit(r.now, c, request, size, r.uplink.creditAt)
 	if refusal != nil {
-		r.sendReply(c, request.Id, refusal)
+		r.refuse(c, r.replyFrame(request.Id, refusal), retryAfter)
 		return
 	}
 	k.arrivedAt = r.nextEvent()
@@ -152,6 +152,11 @@ func (r *Relay) startCall(c *client, request *pb.Request) {
 	default:
 		r.forward(c, k)
 	}
+}
+
+func (r *Relay) refuse(c *client, f *pb.ServerFrame, retryAfter time.Duration) {
+	f.RetryAfterMillis = millis(retryAfter)
+	r.out.ToClient(c.id, f, false)
 }
 
 // Flush sends what somebody is waiting for. Most KeepAlives wait for Tick.
@@ -185,7 +190,8 @@ func (r *Relay) sendKeepAlives() {
 // sendCalls sends a batch, which may be nil, and refuses the calls that were shed from it.
 func (r *Relay) sendCalls(batch *pb.Uplink, shed []callRef) {
 	for _, ref := range shed {
-		r.finishCall(ref.client, ref.id, errOverloaded)
+		k := ref.client.findCall(ref.id)
+		r.refuse(ref.client, r.endCall(ref.client, k, errOverloaded), r.now.Sub(k.queuedAt))
 	}
 	r.toMaster(batch)
 }

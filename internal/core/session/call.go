@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"container/list"
 	"fmt"
 	"math/rand/v2"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/backlog"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -28,8 +30,14 @@ const (
 // ErrUnknownOutcome is wrapped by the error of a Txn that was sent and never answered (P8).
 var ErrUnknownOutcome = pb.Errorf(pb.Code_UNKNOWN_OUTCOME, "the change may or may not take effect")
 
-// ErrOverloaded says that a Txn could not have been done by its deadline, and has had no effect.
+// ErrOverloaded says that a Txn could not have been done in time, and has had no effect.
 var ErrOverloaded = pb.Errorf(pb.Code_OVERLOADED, "the cell is overloaded; send less, or try again later")
+
+// An Overload is ErrOverloaded, with how long to leave before another try.
+type Overload struct{ RetryAfter time.Duration }
+
+func (Overload) Error() string { return ErrOverloaded.Error() }
+func (Overload) Unwrap() error { return ErrOverloaded }
 
 // A Call is a request that is sent, on one connection after another, until it
 // is answered or cancelled.
@@ -54,6 +62,7 @@ type Call struct {
 	unanswered bool // it was sent on this connection, and that has not been answered
 	backoff    time.Duration
 
+	submittedAt  clock.Instant // only if it is in the backlog
 	dispatchedAt clock.Instant
 	hasMoved     bool // since it was last sent
 }
@@ -94,6 +103,7 @@ type callTable struct {
 	refused   []*Call // by an overloaded cell; all go again at retryAt
 	retryAt   clock.Instant
 	shedLimit shedLimit
+	backlog   *backlog.Queue // of the changes that may be shed and have no deadline; nil until there has been one
 }
 
 func newCallTable(l *lease, r *rand.Rand) callTable {
@@ -120,8 +130,8 @@ func (t *callTable) submit(c *Call) *Call {
 	if err == nil && (t.lease.state != Jeopardy || c.window == &t.reads) {
 		err = t.lease.err()
 	}
-	if err == nil && !t.shedLimit.admit(t.lease.now, c.deadline, t.changes.taken()) {
-		err = ErrOverloaded
+	if err == nil {
+		err = t.admit(c)
 	}
 	if err != nil {
 		c.phase = finished
@@ -130,6 +140,24 @@ func (t *callTable) submit(c *Call) *Call {
 	}
 	t.enqueue(c)
 	return c
+}
+
+// admit returns why a change must be turned away unsent, or nil. It counts one that may be shed in the backlog.
+func (t *callTable) admit(c *Call) error {
+	if !t.shedLimit.admit(t.lease.now, c.deadline, t.changes.taken()) {
+		return Overload{t.shedLimit.timeout / 2}
+	}
+	if !c.request.MayShed {
+		return nil
+	}
+	if t.backlog == nil {
+		t.backlog = &backlog.Queue{}
+	}
+	if after := t.backlog.Admit(t.lease.now); after > 0 {
+		return Overload{after}
+	}
+	c.submittedAt = t.lease.now
+	return nil
 }
 
 // enqueue has a call sent as soon as its window has room, whatever the session's state.
@@ -223,7 +251,7 @@ func (c *Call) updateTimes(now clock.Instant) {
 	}
 	c.hasMoved = false
 	if timeout != r.Timeout || waited != r.WaitedMillis {
-		c.request = &pb.Request{Id: r.Id, Change: r.Change, Checksum: r.Checksum, Timeout: timeout, WaitedMillis: waited}
+		c.request = &pb.Request{Id: r.Id, Change: r.Change, Checksum: r.Checksum, Timeout: timeout, WaitedMillis: waited, MayShed: r.MayShed}
 	}
 }
 
@@ -233,8 +261,8 @@ func (t *callTable) dropUnsent() {
 	t.firstUnsent[0] = nil
 }
 
-// receive takes a reply, and whether its frame said NoRoom. If that says that the session has expired, it only reports so.
-func (t *callTable) receive(r *pb.Reply, noRoom bool) (expired bool) {
+// receive takes a reply, and the frame that it came in. If that says that the session has expired, it only reports so.
+func (t *callTable) receive(r *pb.Reply, f *pb.ServerFrame) (expired bool) {
 	c := t.inFlight.get(r.Id)
 	if c == nil { // cancelled, or answered already
 		if read := t.abandoned.get(r.Id); read != nil {
@@ -243,23 +271,27 @@ func (t *callTable) receive(r *pb.Reply, noRoom bool) (expired bool) {
 		t.shedLimit.noteLateReply(t.lease.now, t.changes.taken())
 		return false
 	}
-	if c.unanswered && (r.Error.GetShed() || noRoom) {
+	if c.unanswered && (r.Error.GetShed() || f.NoRoom) {
 		c.turnedAway++
 	}
 	c.unanswered = false
 	r = c.verified(r)
+	retryAfter := time.Duration(f.RetryAfterMillis) * time.Millisecond
 	switch code := r.Error.GetCode(); {
 	case code == pb.Code_EXPIRED:
 		return true
-	case r.Error.GetShed() && c.request.Timeout > 0 && !c.mayHaveArrived():
-		t.shed(c)
+	case r.Error.GetShed() && (c.request.Timeout > 0 || c.request.MayShed) && !c.mayHaveArrived():
+		t.shed(c, retryAfter)
 	case code == pb.Code_OVERLOADED, r.Feed != nil && t.lease.state == Jeopardy: // no read is answered then (P5)
-		c.backoff = min(max(2*c.backoff, minBackoff), maxBackoff)
+		c.backoff = min(max(2*c.backoff, minBackoff, retryAfter), maxBackoff)
 		t.retryLater(c)
 	case c.listing != nil && r.Answer != nil:
 		t.takeListing(c, r.Answer)
 	default:
 		t.shedLimit.noteAnswered(t.lease.now, c)
+		if c.request.MayShed {
+			t.backlog.NoteServed(t.lease.now, t.lease.now.Sub(c.submittedAt))
+		}
 		if c.backoff > 0 && c.request.Change != nil {
 			t.retryNextChange()
 		}
@@ -273,7 +305,7 @@ func (t *callTable) receive(r *pb.Reply, noRoom bool) (expired bool) {
 func (t *callTable) retryLater(c *Call) {
 	at := t.lease.now.Add(jitter(t.rand, c.backoff))
 	if c.deadline != 0 && !c.mayHaveArrived() && c.deadline.Sub(at) < c.timeout/2 {
-		t.shed(c)
+		t.shed(c, c.backoff)
 		return
 	}
 	t.refused = append(t.refused, c)
@@ -281,9 +313,11 @@ func (t *callTable) retryLater(c *Call) {
 }
 
 // shed fails a change that is sure to have had no effect.
-func (t *callTable) shed(c *Call) {
-	t.finish(c, nil, ErrOverloaded)
-	t.shedLimit.noteShed(t.lease.now, c, t.changes.taken())
+func (t *callTable) shed(c *Call, retryAfter time.Duration) {
+	t.finish(c, nil, Overload{cmp.Or(retryAfter, c.timeout/2)})
+	if c.deadline != 0 {
+		t.shedLimit.noteShed(t.lease.now, c, t.changes.taken())
+	}
 }
 
 // retryNextChange sends the oldest refused change again at once, now that another has got through.
@@ -313,6 +347,9 @@ func (t *callTable) finish(c *Call, r *pb.Reply, err error) {
 		} else {
 			t.freeLane(c)
 		}
+	}
+	if c.request.MayShed {
+		t.backlog.Remove()
 	}
 	c.done(r, err)
 }

@@ -22,6 +22,7 @@ func (s *Session) ChangeBy(now, deadline clock.Instant, txn *pb.Txn, done func(*
 	})
 	whole.change.Txn = txn
 	whole.request.Change = &whole.change
+	whole.request.MayShed = deadline == 0 && whole.change.IsBulk()
 	whole.call = Call{request: &whole.request, window: &s.calls.changes, deadline: deadline, done: done}
 	return s.calls.submit(&whole.call)
 }

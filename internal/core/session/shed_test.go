@@ -131,3 +131,55 @@ func TestChangeThatNeverFindsRoomIsShedHalfwayToItsDeadline(t *testing.T) {
 		t.Errorf("with %v left, the caller was told %v", left, got)
 	}
 }
+
+func TestAChangeWithNoDeadlineIsShedOnlyIfNoMasterMayHaveIt(t *testing.T) {
+	shed := &pb.Error{Code: pb.Code_OVERLOADED, Shed: true}
+	for name, c := range map[string]struct {
+		op          *pb.Op
+		moves, ends bool
+	}{
+		"a write":            {op: &pb.Op{Kind: pb.Op_WRITE, Path: "/f"}, ends: true},
+		"one sent elsewhere": {op: &pb.Op{Kind: pb.Op_WRITE, Path: "/f"}, moves: true},
+		"a join":             {op: &pb.Op{Kind: pb.Op_CREATE, Path: "/f", Ephemeral: true}},
+		"a deletion":         {op: &pb.Op{Kind: pb.Op_DELETE, Path: "/f"}},
+	} {
+		s := open(0)
+		var got error
+		s.Change(s.now, &pb.Txn{Ops: []*pb.Op{c.op}}, func(_ *pb.Reply, err error) { got = err })
+		requests, _ := s.sent()
+		if c.moves {
+			s.Connected(s.now)
+			s.sent()
+		}
+		s.Receive(s.now, &pb.ServerFrame{Replies: []*pb.Reply{{Id: requests[0].Id, Error: shed}}, RetryAfterMillis: 3000})
+		var told session.Overload
+		if errors.As(got, &told) != c.ends || c.ends && (!errors.Is(got, session.ErrOverloaded) || told.RetryAfter != 3*time.Second) {
+			t.Errorf("%s: the caller was told %v, and to wait %v", name, got, told.RetryAfter)
+		}
+	}
+}
+
+func TestASessionsGrowingQueueIsRefusedUnsent(t *testing.T) {
+	s := open(0)
+	var waiting []*pb.Request
+	offered, refused, sent := 0, 0, 0
+	for range 20 {
+		for range 3 {
+			offered++
+			s.Change(s.now, &pb.Txn{Ops: []*pb.Op{{Kind: pb.Op_WRITE, Path: "/f"}}}, func(_ *pb.Reply, err error) {
+				if errors.Is(err, session.ErrOverloaded) {
+					refused++
+				}
+			})
+		}
+		requests, _ := s.sent()
+		sent += len(requests)
+		waiting = append(waiting, requests...)
+		s.now = s.now.Add(200 * time.Millisecond)
+		s.Receive(s.now, &pb.ServerFrame{Replies: []*pb.Reply{{Id: waiting[0].Id}}})
+		waiting = waiting[1:]
+	}
+	if len(waiting) > 15 || refused+sent != offered {
+		t.Errorf("of %d, %d were refused and %d sent, of which %d still wait", offered, refused, sent, len(waiting))
+	}
+}

@@ -64,6 +64,7 @@ func withKind(code connect.Code, kind pb.Code, err error) error {
 	e := connect.NewError(code, err)
 	e.Meta().Set(kindHeader, kind.String())
 	addDetail(e, kind)
+	caller.SetRetryAfter(e.Meta(), err)
 	if kind != pb.Code_UNKNOWN_OUTCOME && errors.Is(err, bastion.ErrUnknownOutcome) {
 		e.Meta().Set(outcomeHeader, "unknown")
 		addDetail(e, pb.Code_UNKNOWN_OUTCOME)

@@ -58,6 +58,7 @@ func (f *files) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	w.Header().Set("Accept-Encoding", "identity") // of a request's body
 	if err := f.run(serve, w, r); err != nil {
+		caller.SetRetryAfter(w.Header(), err)
 		writeError(w, statusOf(err), err)
 	}
 }

@@ -164,10 +164,16 @@ func (c *client) write(ctx context.Context, change history.Change, size int, seq
 		value := history.NewValue(c.nextNumber(), size)
 		change.Sum = history.Sum(value)
 		done, err := c.change(change, answers, func() (uint64, error) { return c.conn.Write(ctx, change.Path, value, how) })
-		if !errors.Is(err, system.ErrTryAgain) {
+		if !errors.Is(err, system.ErrTryAgain) && !waitsToRetry(ctx, err) {
 			return done, err
 		}
 	}
+}
+
+// waitsToRetry waits as an overloaded cell has asked, unless the caller has a deadline. The operation's time goes on running.
+func waitsToRetry(ctx context.Context, err error) bool {
+	_, hasDeadline := ctx.Deadline()
+	return !hasDeadline && errors.Is(err, bastion.ErrOverloaded) && sleepUntil(ctx, history.Now().Add(bastion.RetryAfter(err)))
 }
 
 func (c *client) delete(ctx context.Context, path string) (history.Change, error) {

@@ -28,6 +28,12 @@ def jitter(rand: random.Random, duration: int) -> int:
     return rand.randint(duration // 2, duration)
 
 
+def overloaded(retry_after: int) -> errors.Overloaded:
+    error = errors.Overloaded(OVERLOADED)
+    error.retry_after = retry_after / SECOND
+    return error
+
+
 class Phase(enum.Enum):
     QUEUED = enum.auto()  # for room in its window
     JOINED = enum.auto()  # behind another read of its name
@@ -144,7 +150,7 @@ class CallTable:
         may_wait = self._leases.state is State.JEOPARDY and call.window is not self.reads
         error = None if may_wait else state_error(self._leases.state, self._leases.note)
         if error is None and not self._shed_limit.admit(self._leases.now, call.deadline, self.changes.taken):
-            error = errors.Overloaded(OVERLOADED)
+            error = overloaded(self._shed_limit.retry_after)
         if error is None:
             self.enqueue(call)
         else:
@@ -247,8 +253,8 @@ class CallTable:
             self._unsent += self._refused
             self._refused, self.retry_at = [], NEVER
 
-    def receive(self, reply: messages.Reply, *, no_room: bool) -> bool:
-        """Take a reply. If it says that the session has expired, only report that."""
+    def receive(self, reply: messages.Reply, frame: messages.ServerFrame) -> bool:
+        """Take a reply, and the frame that it came in. If it says that the session has expired, only report that."""
         call = self._in_flight.get(reply.id)
         if call is None:  # cancelled, or answered already
             if reply.id in self._abandoned:
@@ -257,7 +263,7 @@ class CallTable:
             return False
         reply = call.verified(reply)
         error = reply.error
-        if call.unanswered and error and (error.shed or no_room):
+        if call.unanswered and error and (error.shed or frame.no_room):
             call.turned_away += 1
         call.unanswered = False
         if call.progress and call.request.read and reply.answer:
@@ -269,9 +275,9 @@ class CallTable:
         elif error.code == Code.EXPIRED:
             return True
         elif error.shed and call.request.timeout and not call.may_have_arrived:
-            self._shed(call)
+            self._shed(call, frame.retry_after_millis * MILLISECOND)
         elif error.code == Code.OVERLOADED:
-            self._back_off(call)
+            self._back_off(call, frame.retry_after_millis * MILLISECOND)
         else:
             self._answered(call, to_error(error, of_change=call.request.change is not None))
         if call.phase is not Phase.IN_FLIGHT and call.may_have_arrived and call.backoff and call.request.change is not None:
@@ -283,9 +289,9 @@ class CallTable:
             self._shed_limit.note_answered(call.timeout, self._time_left(call))
         self.finish(call, result)
 
-    def _shed(self, call: Call) -> None:
+    def _shed(self, call: Call, retry_after: int) -> None:
         """Fail a change that is sure to have had no effect."""
-        self.finish(call, errors.Overloaded(OVERLOADED))
+        self.finish(call, overloaded(retry_after or call.timeout // 2))
         self._shed_limit.note_shed(self._leases.now, call.timeout, self.changes.taken)
 
     def _read_on(self, call: Call, progress: listing.Progress, read: messages.Read, answer: messages.Answer) -> None:
@@ -302,8 +308,8 @@ class CallTable:
             call.size = len(codec.encode(call.request))
             self._dispatch(call)
 
-    def _back_off(self, call: Call) -> None:
-        call.backoff = min(max(2 * call.backoff, MIN_BACKOFF), MAX_BACKOFF)
+    def _back_off(self, call: Call, retry_after: int = 0) -> None:
+        call.backoff = min(max(2 * call.backoff, MIN_BACKOFF, retry_after), MAX_BACKOFF)
         self._retry_later(call)
 
     def _retry_later(self, call: Call) -> None:
@@ -313,7 +319,7 @@ class CallTable:
         """
         at = self._leases.now + jitter(self._rand, call.backoff)
         if call.timeout and not call.may_have_arrived and call.deadline - at < call.timeout // 2:
-            self._shed(call)
+            self._shed(call, call.backoff)
             return
         self._refused.append(call)
         self.retry_at = min(self.retry_at, at)

@@ -401,4 +401,5 @@ class ServerFrame:
     congested: bool = scalar(46, "bool")
     awaits_vouch: bool = scalar(80, "bool")
     no_room: bool = scalar(47, "bool")
+    retry_after_millis: int = scalar(110, "uint")
     stay: bool = scalar(90, "bool")

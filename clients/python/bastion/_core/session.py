@@ -167,7 +167,7 @@ class Session:
             self.leases.note = ""
             self._renew(frame.renewal)
         for reply in frame.replies:
-            expired = self._calls.receive(reply, no_room=frame.no_room)
+            expired = self._calls.receive(reply, frame)
             if expired:
                 self._ended_by_cell()
         if self.secret:  # until then the frame may be from any cell

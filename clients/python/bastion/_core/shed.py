@@ -19,6 +19,11 @@ class ShedLimit:
         self._timeout = 0  # for a caller with this long to wait
         self._timeouts = 0  # changes that were given up unanswered, since one was last answered
 
+    @property
+    def retry_after(self) -> int:
+        """How long a caller that is turned away should leave before it tries again."""
+        return self._timeout // 2
+
     def _impose(self, now: int, in_flight: int) -> None:
         self._until = now + SHED_FOR
         self._in_flight = max(in_flight // 2, FEW_CHANGES)
