@@ -11,19 +11,6 @@ import (
 // servedWithin is P10's limit.
 const servedWithin = 5 * time.Second
 
-// Other work keeps each call at the master for 100 ms. The last to arrive is the later client.
-func TestKnownIssueLaterClientWaitsBehindItsFleetsLogins(t *testing.T) {
-	f := newReturningZone(t)
-	f.logins.quickest = time.Millisecond
-	took, _ := f.logIn(3000+1, 0, 100*time.Millisecond)
-	knownbug.Expect(t, func() error {
-		if took > servedWithin {
-			return fmt.Errorf("it logged in after %v", took)
-		}
-		return nil
-	})
-}
-
 func TestKnownIssueClientThatCouldReachTheMasterWaitsForItsTurn(t *testing.T) {
 	const clients, oneIn = 4 * cellScouts, 1000
 	f := newOutage(t, clients)

@@ -13,18 +13,23 @@ import (
 	"github.com/tallowmere/bastion/internal/clock"
 )
 
+// One turn in latecomersTurn goes to the newest client, if it came latecomerAfter the oldest.
+const (
+	latecomersTurn = 4
+	latecomerAfter = time.Second
+)
+
 // loginQueues has the principals that have lately had Opens unanswered.
 type loginQueues struct {
 	byPrincipal map[string]*loginQueue
 	quickest    time.Duration // that the master has answered an Open; zero until it has
 	waiting     int           // in all queues
-	// otherChanges is the part of recent Opens and changes that were neither Opens nor joins of a group.
-	otherChanges float64
 }
 
 type loginQueue struct {
 	clients []*client // oldest first; some have left
 	pruneAt int       // the length at which to drop those
+	turns   int       // that have been given
 
 	window   loginWindow
 	atMaster int           // Opens that have had their turn, and no answer
@@ -60,10 +65,7 @@ func (q *loginQueue) hasRoom() bool { return float64(q.atMaster) < q.window.size
 // next returns a client of a principal whose turn has come, or nil.
 func (l *loginQueues) next(principal string) *client {
 	for q := l.byPrincipal[principal]; len(q.clients) > 0 && q.hasRoom(); {
-		c := q.clients[0]
-		q.clients[0] = nil
-		q.clients = q.clients[1:]
-		if c.awaitsLogin {
+		if c := q.pop(); c.awaitsLogin {
 			c.awaitsLogin = false
 			l.waiting--
 			q.atMaster++
@@ -71,6 +73,19 @@ func (l *loginQueues) next(principal string) *client {
 		}
 	}
 	return nil
+}
+
+// pop takes the oldest client, but now and then one that has come long after it. A service that restarts then need not wait for its whole fleet.
+func (q *loginQueue) pop() *client {
+	oldest, newest := q.clients[0], q.clients[len(q.clients)-1]
+	q.turns++
+	if q.turns%latecomersTurn == 0 && newest.connectedAt.Sub(oldest.connectedAt) >= latecomerAfter {
+		q.clients = slices.Delete(q.clients, len(q.clients)-1, len(q.clients))
+		return newest
+	}
+	q.clients[0] = nil
+	q.clients = q.clients[1:]
+	return oldest
 }
 
 // remove forgets a client's Open, which has been answered or given up.
@@ -89,35 +104,20 @@ func (r *Relay) paceLogins(c *client, k *call) {
 	switch {
 	case k.Open != nil:
 		l.quickest = min(cmp.Or(l.quickest, took), took)
-		l.otherChanges -= l.otherChanges / recentAnswers
 		q := l.byPrincipal[c.principal.GetName()]
 		q.movedAt = r.now
-		q.window.opens.add(r.now, took)
 		if len(q.clients) > 0 { // otherwise the window is not what holds anybody back
-			q.window.adjust(r.now, took, l.quickest+r.loginDelay(), assuredLoginRate(q.crowd, len(r.cell.proxies)))
+			q.window.adjust(r.now, took, l.quickest+loginDelay, q.crowd)
 		}
 	case k.Read.GetFirst():
 		if q := l.byPrincipal[c.principal.GetName()]; q != nil {
 			q.window.firstReads.add(r.now, took)
 		}
-	case k.Change == nil:
-	case k.kind() == kindJoin:
+	case k.Change != nil && k.kind() == kindJoin:
 		if q := l.byPrincipal[c.principal.GetName()]; q != nil {
 			q.window.joins.add(r.now, took)
 		}
-	default:
-		l.otherChanges += (1 - l.otherChanges) / recentAnswers
 	}
-}
-
-// loginDelay returns how much delay logins may cause. It is more if the cell is doing little else. A
-// proxy can tell that only if it has about its share of the sessions, as one of a zone that returns has not.
-func (r *Relay) loginDelay() time.Duration {
-	isFairSample := 2*len(r.clients.bySession)*len(r.cell.proxies) >= totalClients(r.cell.proxies)
-	if isFairSample && r.logins.otherChanges < fewOtherChanges {
-		return crowdDelay
-	}
-	return loginDelay
 }
 
 // isWorthWaiting reports whether a client is in a queue that moves.

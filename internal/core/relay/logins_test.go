@@ -33,14 +33,24 @@ func (f *fleet) logIn(clients int, cost, roundTrip time.Duration) (took, longest
 	began, busyUntil := f.time, f.time
 	f.arrive(1, clients, "fleet")
 	var due []clock.Instant // of each of f.calls
+	var credits []credit
 	for ; len(f.calls) > 0; f.wait(time.Millisecond) {
-		for len(due) > 0 && due[0] <= f.time {
-			due = due[1:]
-			f.openOldest()
+		for ; len(due) > 0 && due[0] <= f.time; due = due[1:] {
+			call := f.calls[0]
+			f.calls = f.calls[1:]
+			opened := &pb.Reply{Opened: &pb.Opened{Secret: call.Client, Leases: testLeases}}
+			f.FromReplica("master", &pb.Downlink{Epoch: f.epoch, Replies: []*pb.Replies{{Reply: opened, Clients: []uint64{call.Client}, Ids: []uint64{1}}}})
 		}
-		for len(due) < len(f.calls) {
-			busyUntil = max(busyUntil, f.time).Add(cost)
-			due = append(due, busyUntil.Add(roundTrip))
+		for ; len(credits) > 0 && credits[0].at <= f.time; credits = credits[1:] {
+			f.say(&pb.Downlink{Taken: 1, WaitedMicros: uint32(max(credits[0].waited.Microseconds(), 1))})
+		}
+		f.Flush()
+		for _, batch := range f.uplink.priority.batches[len(credits):] {
+			for range batch.calls {
+				busyUntil = max(busyUntil, f.time).Add(cost)
+				due = append(due, busyUntil.Add(roundTrip))
+			}
+			credits = append(credits, credit{at: busyUntil.Add(roundTrip), waited: busyUntil.Sub(f.time)})
 		}
 		longestQueue = max(longestQueue, busyUntil.Sub(f.time))
 	}
@@ -57,23 +67,35 @@ func newReturningZone(t *testing.T) *fleet {
 	return f
 }
 
-func TestLoginsGiveWayOnlyIfTheCellHasOtherWork(t *testing.T) {
-	f := newFleet(t, 1)
-	if f.loginDelay() != crowdDelay {
-		t.Error("they give way in an idle cell")
+func TestAProxyWithFewClientsGetsItsShareOfAFullMaster(t *testing.T) {
+	few, many := newReturningZone(t), newFleet(t, 0)
+	few.logins.quickest, many.logins.quickest = time.Millisecond, time.Millisecond
+	tookFew, _ := few.logIn(3000, 0, 50*time.Millisecond)
+	if tookMany, _ := many.logIn(3000, 0, 50*time.Millisecond); tookFew > tookMany {
+		t.Errorf("its crowd took %v, and another proxy's %v", tookFew, tookMany)
 	}
-	for range recentAnswers {
-		f.ask(1, &pb.Request{Change: &pb.Change{Txn: &pb.Txn{Ops: []*pb.Op{{Path: "/"}}}}})
-		f.reply(&pb.Reply{})
+}
+
+// Other work keeps each call at the master for 100 ms. The last to arrive is the later client.
+func TestAFleetLogsInQuicklyAtAMasterThatIsFull(t *testing.T) {
+	f := newReturningZone(t)
+	f.logins.quickest = time.Millisecond
+	if took, _ := f.logIn(3000+1, 0, 100*time.Millisecond); took > servedWithin {
+		t.Errorf("it logged in after %v", took)
 	}
-	if f.loginDelay() != loginDelay {
-		t.Error("they do not give way to changes")
-	}
-	for f.arrive(2, 4*recentAnswers, "fleet"); len(f.calls) > 0; {
+}
+
+func TestALaterClientDoesNotWaitBehindItsFleet(t *testing.T) {
+	const crowd, later = 3000, 5000
+	f := newFleet(t, 0)
+	f.arrive(1, crowd, "fleet")
+	f.wait(latecomerAfter)
+	f.arrive(later, 1, "fleet")
+	for ahead := 0; f.calls[0].Client != later; ahead++ {
+		if ahead > firstLoginWindow+latecomersTurn {
+			t.Fatalf("%d have logged in ahead of it", ahead)
+		}
 		f.openOldest()
-	}
-	if f.loginDelay() != crowdDelay {
-		t.Error("they give way to changes that have long ceased")
 	}
 }
 
@@ -82,7 +104,7 @@ func TestACrowdLogsInAtTheMastersPaceWithoutQueueingThere(t *testing.T) {
 	for _, cost := range []time.Duration{200 * time.Microsecond, 500 * time.Microsecond} {
 		for _, roundTrip := range []time.Duration{time.Millisecond, 20 * time.Millisecond} {
 			took, queue := newReturningZone(t).logIn(clients, cost, roundTrip)
-			if took > clients*cost+time.Second || queue > 2*loginDelay {
+			if took > clients*cost+time.Second || queue > 2*pb.QueueTarget {
 				t.Errorf("at %v each and %v away they took %v, and others waited %v", cost, roundTrip, took, queue)
 			}
 		}
@@ -92,7 +114,7 @@ func TestACrowdLogsInAtTheMastersPaceWithoutQueueingThere(t *testing.T) {
 func TestACellThatHasBecomeSlowDoesNotStarveACrowd(t *testing.T) {
 	f := newReturningZone(t)
 	f.logins.quickest = time.Millisecond
-	if took, _ := f.logIn(15_000, 0, 100*time.Millisecond); took > crowdTime+time.Second {
+	if took, _ := f.logIn(15_000, 0, 100*time.Millisecond); took > 21*time.Second {
 		t.Errorf("they took %v", took)
 	}
 }

@@ -1,58 +1,41 @@
 package relay
 
-// The window of logins follows the delay that they meet, as LEDBAT's does (RFC 6817). So whatever is scarce, the master's
-// time, the log or this proxy's CPU, a crowd takes what is left of it. A busy cell has nothing left, so a crowd is also assured of some pace.
+// The credit window keeps the master's queue short, and a crowd's calls have their own turns at it. But an Open that has been let
+// through brings many more calls, which cost this proxy too. So Opens are held back while those who are logging in wait long.
+// Every proxy aims at the same delay: one that aimed lower would get no share at all.
 
 import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
 )
 
 const (
 	firstLoginWindow = 16
-	minLoginWindow   = 2
+	minLoginWindow   = 8
 	maxLoginWindow   = 1024
+	// It grows by at most this part in a round trip, since the load of a login comes after its Open.
+	maxLoginGrowth = 0.125
+	// However slow the cell is, a crowd is through in so many round trips.
+	crowdTrips = 128
 
-	// The window grows by one in a round trip. It shrinks by loginBackoff for each answer that took loginDelay longer than the quickest.
-	loginBackoff = 0.25
-	loginDelay   = 20 * time.Millisecond
-
-	// A crowd is assured of being through within crowdTime, and a small one of so many logins a second in the cell, or at each proxy.
-	crowdTime      = 20 * time.Second
-	cellLoginRate  = 250
-	proxyLoginRate = 50
-	// If calls take longer than this, that pace falls in proportion.
-	crowdDelay = 150 * time.Millisecond
-
-	// A cell is doing little but logins if so small a part of so many answers were to other changes.
-	fewOtherChanges = 0.1
-	recentAnswers   = 64
+	// loginDelay is how much longer than the quickest a login's calls may take. It is above what a full master adds, or a crowd would starve there.
+	loginDelay = 6 * pb.QueueTarget
 )
 
-// assuredLoginRate returns how many of a crowd at one proxy are let in each second, though others wait longer for it.
-func assuredLoginRate(crowd, proxies int) float64 {
-	return max(float64(crowd)/crowdTime.Seconds(), cellLoginRate/float64(max(proxies, 1)), proxyLoginRate)
-}
-
-// A loginWindow says how many of a principal's Opens may be at the master.
+// A loginWindow says how many of a principal's Opens may be on their way.
 type loginWindow struct {
 	size float64
 	// Joins have their own turns and reads their own queues, which an Open does not meet.
-	opens, joins, firstReads smoothedLatency
+	joins, firstReads smoothedLatency
 }
 
-// adjust takes the answer to an Open.
-func (w *loginWindow) adjust(now clock.Instant, took, target time.Duration, assuredRate float64) {
-	opens := w.opens.at(now)
-	rest := max(w.joins.at(now), w.firstReads.at(now))
-	if max(took, rest) > target {
-		w.size -= loginBackoff
-	} else {
-		w.size += 1 / w.size
-	}
-	assuredRate *= float64(crowdDelay) / float64(max(opens, rest, crowdDelay))
-	w.size = min(max(w.size, assuredRate*opens.Seconds(), minLoginWindow), maxLoginWindow)
+// adjust takes the answer to an Open. Over a round trip the window changes as a creditWindow does.
+func (w *loginWindow) adjust(now clock.Instant, took, target time.Duration, crowd int) {
+	took = max(took, w.joins.at(now), w.firstReads.at(now))
+	w.size += min(growth(target, took), maxLoginGrowth)
+	w.size = min(max(w.size, float64(crowd)/crowdTrips, minLoginWindow), maxLoginWindow)
 }
 
 // A smoothedLatency is a moving average, as TCP keeps of its round trips.

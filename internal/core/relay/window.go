@@ -28,6 +28,9 @@ const (
 	// However slow the master is, a principal that has it to itself may have this much out.
 	minWindowBytes = 32 << 10
 
+	// An Open is small, but costs the master as much as a write of this size.
+	openWork = 1 << 10
+
 	// sharedTarget takes the place of pb.QueueTarget while several principals are calling.
 	sharedTarget = pb.QueueTarget / 10
 	// Each of them may then have turnBytes out, and assuredPerSecond for as long as credit takes.
@@ -56,7 +59,10 @@ type load struct {
 
 func loadOf(k *call) load {
 	l := load{calls: 1, bytes: k.size, work: min(k.size, largeChange)}
-	if k.class() == classLargeChange {
+	switch {
+	case k.Open != nil:
+		l.work = openWork
+	case k.class() == classLargeChange:
 		l.largeBytes = k.size
 	}
 	return l
@@ -112,6 +118,9 @@ func (w *creditWindow) limit(now clock.Instant, d demand) load {
 	}
 	assuredFor := min(w.age(now), maxAssuredWait+max(w.quickest, d.pingDelay))
 	limit.work = d.principals*(turnBytes+int(assuredFor*assuredPerSecond/time.Second)) + min(size, w.earned)
+	if n := len(w.batches); n > 0 && n < fullBatches && now.Sub(w.batches[n-1].at) >= sharedTarget {
+		limit.work = max(limit.work, w.out.work+d.principals*turnBytes) // so that one which has just come need not wait for another's credit
+	}
 	return limit
 }
 
@@ -148,7 +157,7 @@ func (w *creditWindow) taken(now clock.Instant, batches int, waited, target time
 		w.quickest = trip
 	}
 	if waited > 0 {
-		w.resize(credited.work, float64(trip-waited+target)/float64(trip))
+		w.resize(credited.work, growth(trip-waited+target, trip))
 	}
 	w.batches = w.batches[:copy(w.batches, w.batches[batches:])]
 	w.out.add(credited, -1)
@@ -156,14 +165,17 @@ func (w *creditWindow) taken(now clock.Instant, batches int, waited, target time
 	return credited
 }
 
-// resize takes credit for some work, and the ratio of the round trip that it should have had to the one that it did.
-// Over a round trip the window changes by that ratio, as FAST TCP's does, and gains a turn, so that busy proxies come to have equal ones.
-func (w *creditWindow) resize(work int, ratio float64) {
+// growth returns what a window gains for each unit that returns after a trip. Over a round trip that
+// changes it by the ratio of the trip that is wanted to this one, as in FAST TCP, but at most doubles it.
+func growth(wanted, trip time.Duration) float64 { return min(float64(wanted)/float64(trip), 2) - 1 }
+
+// resize takes credit for some work. The window also gains a turn in each round trip, so that busy proxies come to have equal ones.
+func (w *creditWindow) resize(work int, growth float64) {
 	size := maxWindowBytes - w.closedBy
-	if ratio < 1 {
+	if growth < 0 {
 		size = min(size, w.out.work)
 	}
-	size += int(float64(work)*(min(ratio, 2)-1)) + turnBytes*work/w.out.work
+	size += int(float64(work)*growth) + turnBytes*work/w.out.work
 	w.closedBy = maxWindowBytes - min(max(size, 0), maxWindowBytes)
 	w.earned = 2 * w.out.work
 }
