@@ -414,6 +414,7 @@ type Downlink struct {
 	RenewedHorizon  *Horizon   `protobuf:"bytes,97,opt,name=renewed_horizon,json=renewedHorizon,proto3" json:"renewed_horizon,omitempty"`      // Renewal.horizon for those in renewed
 	TermClock       int64      `protobuf:"varint,98,opt,name=term_clock,json=termClock,proto3" json:"term_clock,omitempty"`                    // with epoch: the master's, and no less than in any Horizon that it has made (C6)
 	RenewedChecksum uint32     `protobuf:"fixed32,95,opt,name=renewed_checksum,json=renewedChecksum,proto3" json:"renewed_checksum,omitempty"` // Renewal.checksum for those in renewed
+	Results         bool       `protobuf:"varint,120,opt,name=results,proto3" json:"results,omitempty"`                                        // it has only the results of changes that came before their entries were proposed; this is cleared before it is sent
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -614,6 +615,13 @@ func (x *Downlink) GetRenewedChecksum() uint32 {
 		return x.RenewedChecksum
 	}
 	return 0
+}
+
+func (x *Downlink) GetResults() bool {
+	if x != nil {
+		return x.Results
+	}
+	return false
 }
 
 // Throttled names the principals whose changes a proxy should keep for now, since the master has enough of them waiting.
@@ -1987,7 +1995,7 @@ const file_link_proto_rawDesc = "" +
 	"\tLinkClaim\x12\x14\n" +
 	"\x05proxy\x18\x01 \x01(\x06R\x05proxy\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x10\n" +
-	"\x03via\x18\x03 \x01(\tR\x03via\"\xf9\x06\n" +
+	"\x03via\x18\x03 \x01(\tR\x03via\"\x93\a\n" +
 	"\bDownlink\x12*\n" +
 	"\x06report\x18\x01 \x01(\v2\x12.bastion.v1.ReportR\x06report\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12*\n" +
@@ -2014,7 +2022,8 @@ const file_link_proto_rawDesc = "" +
 	"\x0frenewed_horizon\x18a \x01(\v2\x13.bastion.v1.HorizonR\x0erenewedHorizon\x12\x1d\n" +
 	"\n" +
 	"term_clock\x18b \x01(\x03R\ttermClock\x12)\n" +
-	"\x10renewed_checksum\x18_ \x01(\aR\x0frenewedChecksum\"+\n" +
+	"\x10renewed_checksum\x18_ \x01(\aR\x0frenewedChecksum\x12\x18\n" +
+	"\aresults\x18x \x01(\bR\aresults\"+\n" +
 	"\tThrottled\x12\x1e\n" +
 	"\n" +
 	"principals\x18\x01 \x03(\tR\n" +

@@ -394,6 +394,18 @@ func (m *Downlink) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Results {
+		i--
+		if m.Results {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.WaitedMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitedMicros))
 		i--
@@ -2228,6 +2240,9 @@ func (m *Downlink) SizeVT() (n int) {
 	}
 	if m.WaitedMicros != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WaitedMicros))
+	}
+	if m.Results {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4325,6 +4340,26 @@ func (m *Downlink) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Results", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Results = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

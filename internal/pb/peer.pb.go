@@ -60,6 +60,8 @@ const (
 	// that follower's master. The reply needs no sync, and has the sum of the follower's state.
 	PeerMessage_POLL       PeerMessage_Kind = 40
 	PeerMessage_POLL_REPLY PeerMessage_Kind = 41
+	// From cell version 8. A follower tells another, whom a poll has named, that it has acknowledged the log up to index in this term.
+	PeerMessage_HOLDS PeerMessage_Kind = 42
 )
 
 // Enum value maps for PeerMessage_Kind.
@@ -88,6 +90,7 @@ var (
 		25: "REFERRAL",
 		40: "POLL",
 		41: "POLL_REPLY",
+		42: "HOLDS",
 	}
 	PeerMessage_Kind_value = map[string]int32{
 		"UNSPECIFIED":     0,
@@ -113,6 +116,7 @@ var (
 		"REFERRAL":        25,
 		"POLL":            40,
 		"POLL_REPLY":      41,
+		"HOLDS":           42,
 	}
 )
 
@@ -243,7 +247,7 @@ type PeerMessage struct {
 	// A rising number from a master or candidate. Replies echo it, to show that
 	// they were sent after it was drawn.
 	Round uint64 `protobuf:"varint,14,opt,name=round,proto3" json:"round,omitempty"`
-	// On PRE_VOTE: the master has stepped down, so don't wait for it.
+	// On PRE_VOTE: the master has stepped down, so don't wait for it. On a POLL that has an index: answer at once as well.
 	Urgent bool `protobuf:"varint,16,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	// On PRE_VOTE, VOTE and CONFIRM: the receiver is asked only because its promotion has been announced, and its answer is no vote.
 	ToLearner bool `protobuf:"varint,27,opt,name=to_learner,json=toLearner,proto3" json:"to_learner,omitempty"`
@@ -293,6 +297,9 @@ type PeerMessage struct {
 	MembersFlushed uint64 `protobuf:"varint,80,opt,name=members_flushed,json=membersFlushed,proto3" json:"members_flushed,omitempty"`
 	// On POLL: its number, which rises within a term. The reply echoes it.
 	Poll uint64 `protobuf:"varint,110,opt,name=poll,proto3" json:"poll,omitempty"`
+	// On a POLL that has an index: the master has synced the log up to that. Its own entries there are committed
+	// once the receiver and these runs have acknowledged them. The receiver answers when it has applied them.
+	Holders []*PeerRun `protobuf:"bytes,120,rep,name=holders,proto3" json:"holders,omitempty"`
 	// On POLL and HEARTBEAT: the master's clock. The reply echoes it, and adds the follower's. So a master can tell if its own has stopped.
 	AskedAt    int64 `protobuf:"varint,112,opt,name=asked_at,json=askedAt,proto3" json:"asked_at,omitempty"`
 	AnsweredAt int64 `protobuf:"varint,113,opt,name=answered_at,json=answeredAt,proto3" json:"answered_at,omitempty"`
@@ -683,6 +690,13 @@ func (x *PeerMessage) GetPoll() uint64 {
 	return 0
 }
 
+func (x *PeerMessage) GetHolders() []*PeerRun {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
+}
+
 func (x *PeerMessage) GetAskedAt() int64 {
 	if x != nil {
 		return x.AskedAt
@@ -781,6 +795,67 @@ func (x *PeerMessage) GetAddresses() []*Address {
 	return nil
 }
 
+// One run of a member.
+type PeerRun struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Id            uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	Run           uint64                 `protobuf:"fixed64,3,opt,name=run,proto3" json:"run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeerRun) Reset() {
+	*x = PeerRun{}
+	mi := &file_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeerRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeerRun) ProtoMessage() {}
+
+func (x *PeerRun) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeerRun.ProtoReflect.Descriptor instead.
+func (*PeerRun) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PeerRun) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *PeerRun) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *PeerRun) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
 // A member that is away or catching up, and needs the log after an index.
 type PeerLaggard struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -792,7 +867,7 @@ type PeerLaggard struct {
 
 func (x *PeerLaggard) Reset() {
 	*x = PeerLaggard{}
-	mi := &file_peer_proto_msgTypes[1]
+	mi := &file_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -804,7 +879,7 @@ func (x *PeerLaggard) String() string {
 func (*PeerLaggard) ProtoMessage() {}
 
 func (x *PeerLaggard) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[1]
+	mi := &file_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -817,7 +892,7 @@ func (x *PeerLaggard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerLaggard.ProtoReflect.Descriptor instead.
 func (*PeerLaggard) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{1}
+	return file_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *PeerLaggard) GetName() string {
@@ -846,7 +921,7 @@ type PeerSilence struct {
 
 func (x *PeerSilence) Reset() {
 	*x = PeerSilence{}
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +933,7 @@ func (x *PeerSilence) String() string {
 func (*PeerSilence) ProtoMessage() {}
 
 func (x *PeerSilence) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +946,7 @@ func (x *PeerSilence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerSilence.ProtoReflect.Descriptor instead.
 func (*PeerSilence) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{2}
+	return file_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PeerSilence) GetMember() uint64 {
@@ -915,7 +990,7 @@ type PeerDigest struct {
 
 func (x *PeerDigest) Reset() {
 	*x = PeerDigest{}
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +1002,7 @@ func (x *PeerDigest) String() string {
 func (*PeerDigest) ProtoMessage() {}
 
 func (x *PeerDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +1015,7 @@ func (x *PeerDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerDigest.ProtoReflect.Descriptor instead.
 func (*PeerDigest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{3}
+	return file_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PeerDigest) GetIndex() uint64 {
@@ -1022,7 +1097,7 @@ type PeerSpace struct {
 
 func (x *PeerSpace) Reset() {
 	*x = PeerSpace{}
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1109,7 @@ func (x *PeerSpace) String() string {
 func (*PeerSpace) ProtoMessage() {}
 
 func (x *PeerSpace) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1122,7 @@ func (x *PeerSpace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerSpace.ProtoReflect.Descriptor instead.
 func (*PeerSpace) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{4}
+	return file_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PeerSpace) GetDiskCap() uint64 {
@@ -1091,7 +1166,7 @@ type PeerEntry struct {
 
 func (x *PeerEntry) Reset() {
 	*x = PeerEntry{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1103,7 +1178,7 @@ func (x *PeerEntry) String() string {
 func (*PeerEntry) ProtoMessage() {}
 
 func (x *PeerEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +1191,7 @@ func (x *PeerEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerEntry.ProtoReflect.Descriptor instead.
 func (*PeerEntry) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PeerEntry) GetTerm() uint64 {
@@ -1154,7 +1229,7 @@ type PeerMember struct {
 
 func (x *PeerMember) Reset() {
 	*x = PeerMember{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1241,7 @@ func (x *PeerMember) String() string {
 func (*PeerMember) ProtoMessage() {}
 
 func (x *PeerMember) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +1254,7 @@ func (x *PeerMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMember.ProtoReflect.Descriptor instead.
 func (*PeerMember) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PeerMember) GetName() string {
@@ -1234,7 +1309,7 @@ type PeerFounding struct {
 
 func (x *PeerFounding) Reset() {
 	*x = PeerFounding{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1321,7 @@ func (x *PeerFounding) String() string {
 func (*PeerFounding) ProtoMessage() {}
 
 func (x *PeerFounding) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1334,7 @@ func (x *PeerFounding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerFounding.ProtoReflect.Descriptor instead.
 func (*PeerFounding) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PeerFounding) GetConfigHash() uint64 {
@@ -1306,7 +1381,7 @@ type PeerAdmission struct {
 
 func (x *PeerAdmission) Reset() {
 	*x = PeerAdmission{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +1393,7 @@ func (x *PeerAdmission) String() string {
 func (*PeerAdmission) ProtoMessage() {}
 
 func (x *PeerAdmission) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +1406,7 @@ func (x *PeerAdmission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerAdmission.ProtoReflect.Descriptor instead.
 func (*PeerAdmission) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PeerAdmission) GetMember() uint64 {
@@ -1390,7 +1465,7 @@ type PeerIdentity struct {
 
 func (x *PeerIdentity) Reset() {
 	*x = PeerIdentity{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1477,7 @@ func (x *PeerIdentity) String() string {
 func (*PeerIdentity) ProtoMessage() {}
 
 func (x *PeerIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1490,7 @@ func (x *PeerIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerIdentity.ProtoReflect.Descriptor instead.
 func (*PeerIdentity) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PeerIdentity) GetCell() uint64 {
@@ -1484,7 +1559,7 @@ type PeerMembership struct {
 
 func (x *PeerMembership) Reset() {
 	*x = PeerMembership{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1496,7 +1571,7 @@ func (x *PeerMembership) String() string {
 func (*PeerMembership) ProtoMessage() {}
 
 func (x *PeerMembership) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +1584,7 @@ func (x *PeerMembership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMembership.ProtoReflect.Descriptor instead.
 func (*PeerMembership) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PeerMembership) GetMembers() []*PeerMember {
@@ -1533,7 +1608,7 @@ type PeerLease struct {
 
 func (x *PeerLease) Reset() {
 	*x = PeerLease{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1620,7 @@ func (x *PeerLease) String() string {
 func (*PeerLease) ProtoMessage() {}
 
 func (x *PeerLease) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1633,7 @@ func (x *PeerLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerLease.ProtoReflect.Descriptor instead.
 func (*PeerLease) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PeerLease) GetNanos() int64 {
@@ -1601,7 +1676,7 @@ type PeerStamp struct {
 
 func (x *PeerStamp) Reset() {
 	*x = PeerStamp{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1613,7 +1688,7 @@ func (x *PeerStamp) String() string {
 func (*PeerStamp) ProtoMessage() {}
 
 func (x *PeerStamp) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1626,7 +1701,7 @@ func (x *PeerStamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStamp.ProtoReflect.Descriptor instead.
 func (*PeerStamp) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PeerStamp) GetUnixNanos() int64 {
@@ -1678,7 +1753,7 @@ type PeerHistory struct {
 
 func (x *PeerHistory) Reset() {
 	*x = PeerHistory{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1690,7 +1765,7 @@ func (x *PeerHistory) String() string {
 func (*PeerHistory) ProtoMessage() {}
 
 func (x *PeerHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +1778,7 @@ func (x *PeerHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerHistory.ProtoReflect.Descriptor instead.
 func (*PeerHistory) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PeerHistory) GetBegun() bool {
@@ -1753,7 +1828,7 @@ type PeerPast struct {
 
 func (x *PeerPast) Reset() {
 	*x = PeerPast{}
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1765,7 +1840,7 @@ func (x *PeerPast) String() string {
 func (*PeerPast) ProtoMessage() {}
 
 func (x *PeerPast) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1778,7 +1853,7 @@ func (x *PeerPast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerPast.ProtoReflect.Descriptor instead.
 func (*PeerPast) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{14}
+	return file_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PeerPast) GetVoters() []uint64 {
@@ -1822,7 +1897,7 @@ type PeerPosition struct {
 
 func (x *PeerPosition) Reset() {
 	*x = PeerPosition{}
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1834,7 +1909,7 @@ func (x *PeerPosition) String() string {
 func (*PeerPosition) ProtoMessage() {}
 
 func (x *PeerPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1847,7 +1922,7 @@ func (x *PeerPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerPosition.ProtoReflect.Descriptor instead.
 func (*PeerPosition) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{15}
+	return file_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PeerPosition) GetIndex() uint64 {
@@ -1933,7 +2008,7 @@ type PeerFormer struct {
 
 func (x *PeerFormer) Reset() {
 	*x = PeerFormer{}
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1945,7 +2020,7 @@ func (x *PeerFormer) String() string {
 func (*PeerFormer) ProtoMessage() {}
 
 func (x *PeerFormer) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1958,7 +2033,7 @@ func (x *PeerFormer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerFormer.ProtoReflect.Descriptor instead.
 func (*PeerFormer) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{16}
+	return file_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PeerFormer) GetCell() uint64 {
@@ -1995,7 +2070,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\n" +
-	"bastion.v1\x1a\vframe.proto\x1a\tlog.proto\x1a\x0equestion.proto\x1a\rrequest.proto\"\x88\x13\n" +
+	"bastion.v1\x1a\vframe.proto\x1a\tlog.proto\x1a\x0equestion.proto\x1a\rrequest.proto\"\xc2\x13\n" +
 	"\vPeerMessage\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.bastion.v1.PeerMessage.KindR\x04kind\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -2056,7 +2131,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x06narrow\x18C \x01(\bR\x06narrow\x12\x16\n" +
 	"\x06master\x18B \x01(\tR\x06master\x12'\n" +
 	"\x0fmembers_flushed\x18P \x01(\x04R\x0emembersFlushed\x12\x12\n" +
-	"\x04poll\x18n \x01(\x04R\x04poll\x12\x19\n" +
+	"\x04poll\x18n \x01(\x04R\x04poll\x12-\n" +
+	"\aholders\x18x \x03(\v2\x13.bastion.v1.PeerRunR\aholders\x12\x19\n" +
 	"\basked_at\x18p \x01(\x03R\aaskedAt\x12\x1f\n" +
 	"\vanswered_at\x18q \x01(\x03R\n" +
 	"answeredAt\x12&\n" +
@@ -2071,7 +2147,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x06former\x18\xbe\x01 \x01(\v2\x16.bastion.v1.PeerFormerR\x06former\x12-\n" +
 	"\x04slow\x18\xbf\x01 \x01(\v2\x18.bastion.v1.SlowEvidenceR\x04slow\x12.\n" +
 	"\x06digest\x18e \x01(\v2\x16.bastion.v1.PeerDigestR\x06digest\x122\n" +
-	"\taddresses\x18\x8c\x01 \x03(\v2\x13.bastion.v1.AddressR\taddresses\"\xdb\x02\n" +
+	"\taddresses\x18\x8c\x01 \x03(\v2\x13.bastion.v1.AddressR\taddresses\"\xe6\x02\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\n" +
 	"\n" +
@@ -2100,7 +2176,8 @@ const file_peer_proto_rawDesc = "" +
 	"\bREFERRAL\x10\x19\x12\b\n" +
 	"\x04POLL\x10(\x12\x0e\n" +
 	"\n" +
-	"POLL_REPLY\x10)\"L\n" +
+	"POLL_REPLY\x10)\x12\t\n" +
+	"\x05HOLDS\x10*\"L\n" +
 	"\vRejoinState\x12\f\n" +
 	"\bUNPROVEN\x10\x00\x12\n" +
 	"\n" +
@@ -2108,7 +2185,11 @@ const file_peer_proto_rawDesc = "" +
 	"\x04LOST\x10\x02\x12\v\n" +
 	"\aVOUCHED\x10\x03\x12\f\n" +
 	"\bSTRANDED\x10\x04B\x0f\n" +
-	"\r_unix_secondsJ\x04\b\x0f\x10\x10J\x04\bd\x10e\"7\n" +
+	"\r_unix_secondsJ\x04\b\x0f\x10\x10J\x04\bd\x10e\"?\n" +
+	"\aPeerRun\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x10\n" +
+	"\x03run\x18\x03 \x01(\x06R\x03run\"7\n" +
 	"\vPeerLaggard\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"v\n" +
@@ -2231,60 +2312,62 @@ func file_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_peer_proto_goTypes = []any{
 	(PeerMessage_Kind)(0),        // 0: bastion.v1.PeerMessage.Kind
 	(PeerMessage_RejoinState)(0), // 1: bastion.v1.PeerMessage.RejoinState
 	(*PeerMessage)(nil),          // 2: bastion.v1.PeerMessage
-	(*PeerLaggard)(nil),          // 3: bastion.v1.PeerLaggard
-	(*PeerSilence)(nil),          // 4: bastion.v1.PeerSilence
-	(*PeerDigest)(nil),           // 5: bastion.v1.PeerDigest
-	(*PeerSpace)(nil),            // 6: bastion.v1.PeerSpace
-	(*PeerEntry)(nil),            // 7: bastion.v1.PeerEntry
-	(*PeerMember)(nil),           // 8: bastion.v1.PeerMember
-	(*PeerFounding)(nil),         // 9: bastion.v1.PeerFounding
-	(*PeerAdmission)(nil),        // 10: bastion.v1.PeerAdmission
-	(*PeerIdentity)(nil),         // 11: bastion.v1.PeerIdentity
-	(*PeerMembership)(nil),       // 12: bastion.v1.PeerMembership
-	(*PeerLease)(nil),            // 13: bastion.v1.PeerLease
-	(*PeerStamp)(nil),            // 14: bastion.v1.PeerStamp
-	(*PeerHistory)(nil),          // 15: bastion.v1.PeerHistory
-	(*PeerPast)(nil),             // 16: bastion.v1.PeerPast
-	(*PeerPosition)(nil),         // 17: bastion.v1.PeerPosition
-	(*PeerFormer)(nil),           // 18: bastion.v1.PeerFormer
-	(*StateSum)(nil),             // 19: bastion.v1.StateSum
-	(*SlowEvidence)(nil),         // 20: bastion.v1.SlowEvidence
-	(*Address)(nil),              // 21: bastion.v1.Address
-	(*Program)(nil),              // 22: bastion.v1.Program
+	(*PeerRun)(nil),              // 3: bastion.v1.PeerRun
+	(*PeerLaggard)(nil),          // 4: bastion.v1.PeerLaggard
+	(*PeerSilence)(nil),          // 5: bastion.v1.PeerSilence
+	(*PeerDigest)(nil),           // 6: bastion.v1.PeerDigest
+	(*PeerSpace)(nil),            // 7: bastion.v1.PeerSpace
+	(*PeerEntry)(nil),            // 8: bastion.v1.PeerEntry
+	(*PeerMember)(nil),           // 9: bastion.v1.PeerMember
+	(*PeerFounding)(nil),         // 10: bastion.v1.PeerFounding
+	(*PeerAdmission)(nil),        // 11: bastion.v1.PeerAdmission
+	(*PeerIdentity)(nil),         // 12: bastion.v1.PeerIdentity
+	(*PeerMembership)(nil),       // 13: bastion.v1.PeerMembership
+	(*PeerLease)(nil),            // 14: bastion.v1.PeerLease
+	(*PeerStamp)(nil),            // 15: bastion.v1.PeerStamp
+	(*PeerHistory)(nil),          // 16: bastion.v1.PeerHistory
+	(*PeerPast)(nil),             // 17: bastion.v1.PeerPast
+	(*PeerPosition)(nil),         // 18: bastion.v1.PeerPosition
+	(*PeerFormer)(nil),           // 19: bastion.v1.PeerFormer
+	(*StateSum)(nil),             // 20: bastion.v1.StateSum
+	(*SlowEvidence)(nil),         // 21: bastion.v1.SlowEvidence
+	(*Address)(nil),              // 22: bastion.v1.Address
+	(*Program)(nil),              // 23: bastion.v1.Program
 }
 var file_peer_proto_depIdxs = []int32{
 	0,  // 0: bastion.v1.PeerMessage.kind:type_name -> bastion.v1.PeerMessage.Kind
 	1,  // 1: bastion.v1.PeerMessage.rejoin_state:type_name -> bastion.v1.PeerMessage.RejoinState
-	7,  // 2: bastion.v1.PeerMessage.entries:type_name -> bastion.v1.PeerEntry
-	9,  // 3: bastion.v1.PeerMessage.founding:type_name -> bastion.v1.PeerFounding
-	19, // 4: bastion.v1.PeerMessage.sum:type_name -> bastion.v1.StateSum
-	3,  // 5: bastion.v1.PeerMessage.laggards:type_name -> bastion.v1.PeerLaggard
-	4,  // 6: bastion.v1.PeerMessage.silences:type_name -> bastion.v1.PeerSilence
-	18, // 7: bastion.v1.PeerMessage.former:type_name -> bastion.v1.PeerFormer
-	20, // 8: bastion.v1.PeerMessage.slow:type_name -> bastion.v1.SlowEvidence
-	5,  // 9: bastion.v1.PeerMessage.digest:type_name -> bastion.v1.PeerDigest
-	21, // 10: bastion.v1.PeerMessage.addresses:type_name -> bastion.v1.Address
-	22, // 11: bastion.v1.PeerDigest.program:type_name -> bastion.v1.Program
-	6,  // 12: bastion.v1.PeerDigest.space:type_name -> bastion.v1.PeerSpace
-	9,  // 13: bastion.v1.PeerIdentity.founding:type_name -> bastion.v1.PeerFounding
-	4,  // 14: bastion.v1.PeerIdentity.silences:type_name -> bastion.v1.PeerSilence
-	8,  // 15: bastion.v1.PeerMembership.members:type_name -> bastion.v1.PeerMember
-	16, // 16: bastion.v1.PeerHistory.pasts:type_name -> bastion.v1.PeerPast
-	12, // 17: bastion.v1.PeerPosition.membership:type_name -> bastion.v1.PeerMembership
-	13, // 18: bastion.v1.PeerPosition.lease:type_name -> bastion.v1.PeerLease
-	9,  // 19: bastion.v1.PeerPosition.founding:type_name -> bastion.v1.PeerFounding
-	10, // 20: bastion.v1.PeerPosition.admissions:type_name -> bastion.v1.PeerAdmission
-	15, // 21: bastion.v1.PeerPosition.history:type_name -> bastion.v1.PeerHistory
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	8,  // 2: bastion.v1.PeerMessage.entries:type_name -> bastion.v1.PeerEntry
+	10, // 3: bastion.v1.PeerMessage.founding:type_name -> bastion.v1.PeerFounding
+	3,  // 4: bastion.v1.PeerMessage.holders:type_name -> bastion.v1.PeerRun
+	20, // 5: bastion.v1.PeerMessage.sum:type_name -> bastion.v1.StateSum
+	4,  // 6: bastion.v1.PeerMessage.laggards:type_name -> bastion.v1.PeerLaggard
+	5,  // 7: bastion.v1.PeerMessage.silences:type_name -> bastion.v1.PeerSilence
+	19, // 8: bastion.v1.PeerMessage.former:type_name -> bastion.v1.PeerFormer
+	21, // 9: bastion.v1.PeerMessage.slow:type_name -> bastion.v1.SlowEvidence
+	6,  // 10: bastion.v1.PeerMessage.digest:type_name -> bastion.v1.PeerDigest
+	22, // 11: bastion.v1.PeerMessage.addresses:type_name -> bastion.v1.Address
+	23, // 12: bastion.v1.PeerDigest.program:type_name -> bastion.v1.Program
+	7,  // 13: bastion.v1.PeerDigest.space:type_name -> bastion.v1.PeerSpace
+	10, // 14: bastion.v1.PeerIdentity.founding:type_name -> bastion.v1.PeerFounding
+	5,  // 15: bastion.v1.PeerIdentity.silences:type_name -> bastion.v1.PeerSilence
+	9,  // 16: bastion.v1.PeerMembership.members:type_name -> bastion.v1.PeerMember
+	17, // 17: bastion.v1.PeerHistory.pasts:type_name -> bastion.v1.PeerPast
+	13, // 18: bastion.v1.PeerPosition.membership:type_name -> bastion.v1.PeerMembership
+	14, // 19: bastion.v1.PeerPosition.lease:type_name -> bastion.v1.PeerLease
+	10, // 20: bastion.v1.PeerPosition.founding:type_name -> bastion.v1.PeerFounding
+	11, // 21: bastion.v1.PeerPosition.admissions:type_name -> bastion.v1.PeerAdmission
+	16, // 22: bastion.v1.PeerPosition.history:type_name -> bastion.v1.PeerHistory
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -2303,7 +2386,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -35,7 +35,7 @@ func init() {
 		{"V4", "an audit of other files ends a doubt", catcher{"node", "TestLaterAuditEndsOnlyADoubtAboutSums"}, never("V4-isSettled")},
 		{"V4", "a salvage goes on from a state that was not confirmed", catcher{"admin", "TestSalvageStopsShortOfAnEntryThatCannotBeApplied"}, never("V4-salvage")},
 
-		{"P10", "a master waits for the followers that it polled first", catcher{"node", "TestMasterPollsOnlyAQuorumUntilOneOfThoseIsSlow"}, skip("P10-repeatPollIfSlow")},
+		{"P10", "a master waits for the followers that it polled first", catcher{"node", "TestMasterPollsOthersThoughNoEntryCommits"}, skip("P10-repeatPollIfSlow")},
 		{"P10", "a sum that comes while the master applies its entry is lost", catcher{"node", "TestSumThatComesWhileTheMasterAppliesIsCounted"}, skip("P10-earlySum")},
 		{"P10", "a master whose loop is stuck goes on sending heartbeats", catcher{"replica", "TestMasterWhoseLoopIsStuckIsReplaced"},
 			edit("P10-passedAt", "r.stage.passedAt = now", "r.stage.passedAt = clock.Never / 2")},

@@ -72,6 +72,7 @@ func parseFlags() *options {
 	flag.BoolVar(&o.wideWord, "wideword", false, "an empty disk needs no vouch, and -destroy covers no past of which a majority stay")
 	flag.IntVar(&o.maxDrops, "drops", 0, "how often followers may drop their state to refill: see refill.go")
 	flag.BoolVar(&o.lostDrops, "lostdrops", false, "with -drops: such a follower is lost, and one of the bad")
+	flag.BoolVar(&o.pollsEarly, "early", false, "followers learn of commits from one another: see learn.go")
 	flag.Func("break", "a rule to weaken: see weakening.go", func(name string) error { return lookUp(weakenings, name, &o.weakened) })
 	flag.Func("reach", "a goal to reach: see properties.go", func(name string) error { return lookUp(goals, name, &o.goal) })
 	flag.IntVar(&o.slotBits, "slots", 25, "the table of states has 2 to this power slots, of 8 bytes each")

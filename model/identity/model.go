@@ -36,6 +36,7 @@ type bounds struct {
 	declared, wideWord         bool // see silence.go
 	maxDrops                   int  // see refill.go
 	lostDrops                  bool
+	pollsEarly                 bool // see learn.go
 }
 
 func newModel(b bounds, weakened weakening) *model {
@@ -121,6 +122,10 @@ func (x *expansion) expand(from *state) {
 	if x.maxDrops > 0 {
 		x.drops()
 	}
+	if x.pollsEarly {
+		x.earlyPolls()
+		x.holdings()
+	}
 	if x.weakened == clonedMemory {
 		x.clones()
 	}
@@ -137,6 +142,9 @@ func (x *expansion) finish(how step) {
 	s := &x.next
 	if s.violation == none {
 		x.runMasters(s)
+		if s.poll.term != 0 {
+			x.learn(s)
+		}
 		x.proveAll(s)
 		if x.stepwise {
 			x.forgetCampaign(s)

@@ -85,6 +85,7 @@ type member struct {
 	vote      answer             // in the campaign that is under way
 	confirmed bool
 	delayed   reply
+	holds     bool // it has told the others that it holds the entry of the early poll
 }
 
 // A termRecord is what the master of a term has done. It outlives the master,
@@ -98,6 +99,7 @@ type state struct {
 	members   [maxMembers]member
 	terms     [maxTerms + 1]termRecord // there is no term 0
 	violation violation
+	poll      earlyPoll // see learn.go
 
 	// See overlap.go.
 	announcements entrySet

@@ -30,6 +30,7 @@ type cell struct {
 	images   Images       // what the operator says with add and remove
 	// The operator vouches for each empty disk as he starts it, which gives it all the say that it can have, unless this is set.
 	leavesEmptyDisks bool
+	pollsEarly       bool // a master does so after each sync
 
 	// These two are for the replicas that are started from now on.
 	atVersionThree bool
@@ -313,10 +314,12 @@ func (c *cell) checkLeases() {
 	}
 }
 
-// checkMaster sees that no term has two masters, and holds r to P1 at the moment
-// it commits. Only voters' copies count, and one on a disk that has since gone bad does.
+// checkMaster sees that no term has two masters, and checks what r has committed.
 func (c *cell) checkMaster(r *replica) {
 	n := r.node
+	if n.leader != nil || n.follower.learner.poll != nil {
+		c.checkCommit(r)
+	}
 	if n.leader == nil {
 		return
 	}
@@ -324,6 +327,11 @@ func (c *cell) checkMaster(r *replica) {
 		c.fail("term %d has a second master, %s", n.self.term, r.name)
 	}
 	c.masters[n.self.term] = n.self.run
+}
+
+// checkCommit holds r to P1 if it is the first to commit an entry. Only voters' copies count, and one on a disk that has since gone bad does.
+func (c *cell) checkCommit(r *replica) {
+	n := r.node
 	if n.log.commit <= c.committed || !n.log.tail.holds(n.log.commit, n.self.term) {
 		return
 	}

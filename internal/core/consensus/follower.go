@@ -24,7 +24,10 @@ type follower struct {
 	timer    electionTimer
 	referral referral // the last, since a master was heard
 
-	poll       *pb.PeerMessage // the newest that is yet to be answered
+	poll       *pb.PeerMessage // the newest
+	owesAnswer bool
+	learner    commitLearner
+
 	votedFor   candidacy
 	deferred   *pb.PeerMessage // the last pre-vote that we ignored for having a live master, since we last heard that
 	waitReason string          // why the last campaign failed

@@ -22,7 +22,8 @@ type leader struct {
 	tracker     progressTracker
 	lease       lease
 	polls       pollCount
-	handover    *handover // non-nil once the lease is given up
+	named       []*progress // by the last early poll
+	handover    *handover   // non-nil once the lease is given up
 	heartbeatAt clock.Instant
 
 	stamps stamper

@@ -20,7 +20,7 @@ import (
 //
 // A poll also tells of the commit index, so its answers can carry the followers' word on the
 // state: see node/sums.go. It goes only to as many followers as a quorum takes, unless the caller
-// finds those slow.
+// finds those slow. learn.go has the poll that need not wait for the commit.
 
 // A pollCount is how far one term's polls have come. They are numbered from 1.
 type pollCount struct{ begun, answered uint64 }
@@ -53,21 +53,34 @@ func (n *Node) Poll(now clock.Instant, everyone bool) (requests []*pb.PeerMessag
 	if !ld.serving(now) {
 		return nil
 	}
+	if everyone {
+		return ld.poll(now, ld.tracker.quickestToAnswer())
+	}
+	return ld.poll(now, ld.tracker.quickestQuorum())
+}
+
+func (ld *leader) poll(now clock.Instant, followers []*progress) (requests []*pb.PeerMessage) {
 	ld.polls.begun++
 	ld.countPollAnswers(ld.polls.begun) // a sole voter needs none
-	followers := ld.tracker.quickestToAnswer()
-	for i, f := range followers {
-		isAsked := func(other *progress) bool { return slices.Contains(followers[:i], other) }
-		if !everyone && ld.tracker.isSureQuorum(isAsked) {
-			break
-		}
-		msg := n.self.message(pb.PeerMessage_POLL, f.peer(), ld.term)
+	for _, f := range followers {
+		msg := ld.self.message(pb.PeerMessage_POLL, f.peer(), ld.term)
 		msg.Poll = ld.polls.begun
 		msg.AskedAt = int64(now)
-		msg.Commit = min(n.log.commit, f.match)
+		msg.Commit = min(ld.log.commit, f.match)
 		requests = append(requests, msg)
 	}
 	return requests
+}
+
+// quickestQuorum returns as few of the quickest followers as make a sure quorum with the master, or else all whose answers count.
+func (t *progressTracker) quickestQuorum() []*progress {
+	followers := t.quickestToAnswer()
+	for i := range followers {
+		if t.isSureQuorumOf(followers[:i]) {
+			return followers[:i]
+		}
+	}
+	return followers
 }
 
 // quickestToAnswer returns the followers whose answers count. Those with much to apply come last. First come
@@ -107,6 +120,10 @@ func (t *progressTracker) isSureQuorum(includes func(*progress) bool) bool {
 	})
 }
 
+func (t *progressTracker) isSureQuorumOf(followers []*progress) bool {
+	return t.isSureQuorum(func(f *progress) bool { return slices.Contains(followers, f) })
+}
+
 func (ld *leader) countPollAnswers(number uint64) {
 	hasAnswered := func(f *progress) bool { return f.polled.run == f.run && f.polled.number >= number } // mutant:L1-countPollAnswers
 	if number > ld.polls.answered && ld.tracker.isSureQuorum(hasAnswered) {
@@ -125,20 +142,32 @@ func (n *Node) handlePoll(now clock.Instant, msg *pb.PeerMessage) {
 	if last := n.follower.poll; last == nil || last.Term != msg.Term || last.Poll < msg.Poll {
 		n.follower.poll = msg
 	}
-	if msg.Commit > n.log.commit {
-		// Raft takes a commit index only from a leader. Its reply goes to nobody.
-		n.step(now, &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(nobody), Term: &msg.Term, Commit: &msg.Commit})
+	n.commitUpTo(now, msg.Commit)
+	if msg.Index > 0 {
+		n.handleEarlyPoll(now, msg)
+	}
+	if msg.Index <= n.log.commit || msg.Urgent {
+		n.follower.owesAnswer = true
 	}
 }
 
-// AnswerPoll returns the answer to the newest poll that has come since the last call, or nil.
+// commitUpTo takes word of a commit in the present term. The log must be the master's as far as that.
+func (n *Node) commitUpTo(now clock.Instant, index uint64) {
+	if index > n.log.commit {
+		// Raft takes a commit index only from a leader. Its reply goes to nobody.
+		n.step(now, &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(nobody), Term: new(n.self.term), Commit: &index})
+	}
+}
+
+// AnswerPoll returns the answer to the newest poll, if one is due, or nil.
 // The caller sends it, once it has applied what is committed and added what it has to say.
 func (n *Node) AnswerPoll() *pb.PeerMessage {
-	poll := n.follower.poll
-	if poll == nil {
+	hasLearned := n.follower.learner.takeDue(n.log.position.Index)
+	if !hasLearned && !n.follower.owesAnswer {
 		return nil
 	}
-	n.follower.poll = nil
+	n.follower.owesAnswer = false
+	poll := n.follower.poll
 	answer := n.self.reply(pb.PeerMessage_POLL_REPLY, poll, poll.Term)
 	answer.Poll = poll.Poll
 	answer.AskedAt = poll.AskedAt

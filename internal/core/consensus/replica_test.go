@@ -235,6 +235,9 @@ func (r *replica) work() {
 	r.inbox = r.inbox[:0]
 	r.carryOut(r.node.Ready(r.clock()))
 	r.checkMaster(r)
+	if r.pollsEarly {
+		r.pollEarly()
+	}
 	if r.proven() {
 		r.bad, r.lostLogs = false, nil
 		if log := r.disk.tail(); max(log.last(), r.disk.floor().index) < r.owed {

@@ -112,7 +112,7 @@ func (m *Master) takeCall(c passedCall) {
 	case r.Question != nil:
 		from.Reply(m.diagnose(r.Question))
 	case r.Open != nil:
-		m.open(from, r.Open)
+		m.open(from, c.from.ResultCallerOf(c.Call), r.Open)
 	case c.reply != nil:
 		from.Reply(c.reply)
 	case c.change != nil:

@@ -32,7 +32,7 @@ func (n *Node) applyCommitted() {
 		n.master.NoteCommitted(n.committedAt)
 	}
 	if slices.ContainsFunc(rd.Committed, changesState) && n.serving(n.now) {
-		n.beginPoll(n.now, false) // first, so that the followers apply them while we do
+		n.pollBeforeApplying(n.now)
 	}
 	for i, e := range rd.Committed {
 		if n.halted == nil {

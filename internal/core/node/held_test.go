@@ -13,8 +13,8 @@ func TestHeldRenewalsAreBoundedInSize(t *testing.T) {
 	var o outbox
 	fill := func(to master.LinkID) {
 		for !o.isFull(1) {
-			if len(o.held) > maxHeldBytes/each {
-				t.Fatalf("it holds %d MiB, and has room for more", len(o.held))
+			if len(o.others.held) > maxHeldBytes/each {
+				t.Fatalf("it holds %d MiB, and has room for more", len(o.others.held))
 			}
 			o.put(evidence{time: 1}, to, renewals)
 		}
@@ -22,8 +22,8 @@ func TestHeldRenewalsAreBoundedInSize(t *testing.T) {
 	fill(1)
 	o.forget(1)
 	fill(2)
-	if len(o.held) != maxHeldBytes/each {
-		t.Errorf("after a link closed, it was full with %d MiB", len(o.held))
+	if len(o.others.held) != maxHeldBytes/each {
+		t.Errorf("after a link closed, it was full with %d MiB", len(o.others.held))
 	}
 	o.release(evidence{time: 2}, func(master.LinkID, *pb.Downlink) {})
 	if o.isFull(2) {

@@ -143,3 +143,144 @@ func TestOnlyRepliesUnderLightLoadHaveAPollAtOnce(t *testing.T) {
 		t.Error("a flood of reads does not wait for the gap")
 	}
 }
+
+// hop is one step of a cell in which each message and each sync takes one, whichever way it goes.
+func (c *cell) hop() {
+	c.now = c.now.Add(time.Millisecond)
+	inboxes := map[*replica][]func(){}
+	for _, r := range c.replicas {
+		inboxes[r], r.inbox = r.inbox, nil
+	}
+	for _, r := range c.replicas {
+		if r.paused {
+			continue
+		}
+		for _, input := range inboxes[r] {
+			input()
+		}
+		r.node.Tick(c.now)
+		r.node.Process(c.now)
+	}
+}
+
+// hoppingCell returns a cell that has measured its round trips in hops, and is between two entries of its own.
+func hoppingCell(t *testing.T, size int) (*cell, []*replica) {
+	c, rs := cellWithFile(t, size)
+	for range 250 {
+		c.hop()
+	}
+	return c, rs
+}
+
+// hopsToReply returns in how many steps a master answers a write.
+func (c *cell) hopsToReply(m *replica) int {
+	m.sent = nil
+	m.call(&pb.Request{Change: &pb.Change{Txn: &pb.Txn{Ops: []*pb.Op{{Kind: pb.Op_WRITE, Path: "/uncached"}}}}})
+	for hops := range 100 {
+		if c.hop(); slices.ContainsFunc(m.sent, func(d *pb.Downlink) bool { return len(d.Replies) > 0 }) {
+			return hops
+		}
+	}
+	return 100
+}
+
+func TestWriteIsConfirmedWithoutASecondRoundTrip(t *testing.T) {
+	// The entry, its sync and the sum; and among five the followers' word to each other.
+	for size, want := range map[int]int{3: 3, 5: 4} {
+		c, rs := hoppingCell(t, size)
+		for range 3 {
+			if hops := c.hopsToReply(rs[0]); hops != want {
+				t.Errorf("a write among %d takes %d steps, want %d", size, hops, want)
+			}
+		}
+	}
+}
+
+func TestMasterSoonGivesUpOnAFollowerThatItPollsEarly(t *testing.T) {
+	c, rs := hoppingCell(t, 5)
+	var named string
+	c.network = func(m *pb.PeerMessage) *pb.PeerMessage {
+		if m.Kind == pb.PeerMessage_HOLDS {
+			named = m.To
+		}
+		return m
+	}
+	c.hopsToReply(rs[0])
+	rs[slices.IndexFunc(rs, func(r *replica) bool { return r.name == named })].paused = true
+	for _, want := range []int{6, 4} { // a step more than with no early poll, and then as before
+		if hops := c.hopsToReply(rs[0]); hops != want {
+			t.Errorf("with %s stopped a write takes %d steps, want %d", named, hops, want)
+		}
+	}
+}
+
+// The entry of the first request commits, on acknowledgements from before the election. That shows nothing of the second.
+func TestOnlyAChangesOwnResultRestsOnItsCommit(t *testing.T) {
+	c, rs := cellWithFile(t, 3)
+	old := rs[0]
+	var late []*pb.PeerMessage
+	c.network = func(m *pb.PeerMessage) *pb.PeerMessage {
+		if m.To != old.name {
+			return m
+		}
+		if m.Term == old.node.Metrics(c.now).Term {
+			late = append(late, m)
+		}
+		return nil
+	}
+	old.call(&pb.Request{Change: writeOf("new")})
+	written := uint64(c.now)
+	c.run(10 * time.Millisecond)
+	old.paused = true
+	c.awaitMaster()
+
+	old.sent = nil
+	old.call(&pb.Request{Read: &pb.Read{Name: "/absent"}})
+	old.call(&pb.Request{Open: &pb.Open{}}) // which the coordinator refuses
+	for _, m := range late {
+		old.node.FromPeer(c.now, m)
+	}
+	old.node.Process(c.now)
+	var answered []uint64
+	for _, batch := range old.sent {
+		for _, r := range batch.Replies {
+			answered = append(answered, r.Ids...)
+		}
+	}
+	if !slices.Equal(answered, []uint64{written}) {
+		t.Errorf("the old master answers requests %v, want only %d", answered, written)
+	}
+}
+
+func TestMasterPollsOthersThoughNoEntryCommits(t *testing.T) {
+	c, rs := cellWithFile(t, 5)
+	c.syncTime = time.Minute
+	c.run(10 * time.Millisecond)
+	polled := map[string]bool{}
+	c.network = func(m *pb.PeerMessage) *pb.PeerMessage {
+		if m.Kind == pb.PeerMessage_POLL && (polled[m.To] || len(polled) < 2) {
+			polled[m.To] = true
+			return nil
+		}
+		return m
+	}
+	if rs[0].call(&pb.Request{Read: &pb.Read{Name: "/f", StatOnly: true}}); !rs[0].repliesWithin(10 * time.Millisecond) {
+		t.Errorf("a read waits for %v, whose polls are lost", polled)
+	}
+}
+
+func TestLoneWriteTakesOnePoll(t *testing.T) {
+	c, rs := hoppingCell(t, 5)
+	polls := map[uint64]bool{}
+	c.network = func(m *pb.PeerMessage) *pb.PeerMessage {
+		if m.Kind == pb.PeerMessage_POLL {
+			polls[m.Poll] = true
+		}
+		return m
+	}
+	c.hopsToReply(rs[0])
+	gaveCredit := slices.ContainsFunc(rs[0].sent, func(d *pb.Downlink) bool { return d.Taken > 0 })
+	if len(polls) != 1 || !gaveCredit {
+		t.Errorf("it has taken %d polls, and credit has been given: %t", len(polls), gaveCredit)
+	}
+}

@@ -60,8 +60,9 @@ type office struct {
 	isAnnounced bool   // to the proxies
 	wasRefused  bool   // the log had no room for its last entry
 
-	entryGap     time.Duration // see master.EntryGap
-	hasLightLoad bool
+	entryGap       time.Duration // see master.EntryGap
+	hasLightLoad   bool
+	followersLearn bool // of commits from one another: see consensus/learn.go
 
 	answers *master.Answers
 	spare   []master.Answer // kept only for its memory
@@ -184,6 +185,9 @@ func (c *ConsensusStage) serving(now clock.Instant) bool { return c.isMaster(now
 func (c *ConsensusStage) propose(data []byte) bool {
 	isTaken := c.isMaster(c.now) && c.consensus.Propose(c.now, data)
 	c.office.wasRefused = !isTaken
+	if isTaken {
+		c.polls.noteProposed(c.consensus.LastProposed())
+	}
 	return isTaken
 }
 

@@ -18,7 +18,7 @@ import (
 
 // replicated returns the messages that are logged or stored: all of log.proto, and those of peer.proto that do not only travel.
 func replicated() []protoreflect.MessageDescriptor {
-	travelling := descriptors(&pb.PeerMessage{}, &pb.PeerEntry{}, &pb.PeerDigest{}, &pb.PeerFormer{})
+	travelling := descriptors(&pb.PeerMessage{}, &pb.PeerEntry{}, &pb.PeerDigest{}, &pb.PeerFormer{}, &pb.PeerRun{})
 	return slices.DeleteFunc(append(messagesIn(pb.File_log_proto), messagesIn(pb.File_peer_proto)...), func(m protoreflect.MessageDescriptor) bool {
 		return slices.Contains(travelling, m)
 	})

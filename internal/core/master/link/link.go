@@ -38,6 +38,8 @@ type Link struct {
 	// The coordinator and the shard each have their own.
 	*Queue
 	OfShard *Queue
+
+	results *Queue // the coordinator's too: see ResultCallerOf
 }
 
 // A Queue gathers what is to be sent on a link.
@@ -52,6 +54,7 @@ type Queue struct {
 	renewalBytes int                      // in the urgent batch, apart from the short form
 	room         int                      // left in the last of bulk
 	answers      AnswerTable[*pb.Replies] // in bulk
+	hasResults   bool                     // and nothing else
 }
 
 // A Caller is where a reply goes. The zero caller is the master itself.
@@ -64,6 +67,12 @@ type Caller struct {
 // CallerOf returns where the coordinator's reply to a call goes.
 func (l *Link) CallerOf(call *pb.Call) Caller {
 	return Caller{l, l.Queue, call.Client, call.Request.GetId()}
+}
+
+// ResultCallerOf is CallerOf for a change that has yet to be proposed, and will be told only its result, or to ask again.
+// The commit of its entry shows that the master led after it came (L1), so its reply is kept apart from those that wait for a poll.
+func (l *Link) ResultCallerOf(call *pb.Call) Caller {
+	return Caller{l, l.results, call.Client, call.Request.GetId()}
 }
 
 // ShardCallerOf returns where the shard's does.
@@ -88,7 +97,7 @@ func (t *Table) Add(id ID) *Link {
 	for _, l := range t.Open {
 		links[l.Shard]++
 	}
-	l := &Link{id: id, Shard: slices.Index(links, slices.Min(links)), Queue: &Queue{}, OfShard: &Queue{}}
+	l := &Link{id: id, Shard: slices.Index(links, slices.Min(links)), Queue: &Queue{}, OfShard: &Queue{}, results: &Queue{hasResults: true}}
 	t.Open = append(t.Open, l)
 	t.index()
 	return l
@@ -116,6 +125,7 @@ func (t *Table) Remove(id ID) {
 		l.Closed = true
 		*l.Queue = Queue{}
 		*l.OfShard = Queue{}
+		*l.results = Queue{}
 		t.Open = slices.DeleteFunc(t.Open, func(l *Link) bool { return l.Closed })
 		t.index()
 	}
@@ -165,6 +175,7 @@ func (t *Table) Flush(turn Turn, send func(to ID, batch *pb.Downlink)) {
 			l.giveCredit(turn.Now, false)
 		}
 		l.flush(l.id, &turn, send)
+		l.results.flush(l.id, &turn, send)
 	}
 }
 
@@ -195,6 +206,7 @@ func (q *Queue) flush(to ID, turn *Turn, send func(to ID, batch *pb.Downlink)) {
 			batch.TermClock = turn.TermClock
 			batch.Shared = turn.Shared
 			batch.Revision = turn.Revision
+			batch.Results = q.hasResults
 			batch.AddChecksums()
 			send(to, batch)
 		}
