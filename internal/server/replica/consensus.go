@@ -14,7 +14,7 @@ import (
 // lateTick is how long after its last tick the stage stops waiting for the loop's next.
 const lateTick = tick + tick/4
 
-// A stageLock is the node's Lock, and has the inputs that wait for it.
+// A stageLock guards the stage, and has the inputs that wait for it.
 type stageLock struct {
 	mu     sync.Mutex
 	inputs chan input
@@ -39,6 +39,16 @@ func (s *stageLock) Unlock() {
 	if len(s.inputs) > 0 {
 		signal(s.wake)
 	}
+}
+
+// A coordinatorLock is the stageLock as the node has it. The node gives that up for long work, which no entry or poll should wait for.
+type coordinatorLock struct{ r *Replica }
+
+func (l coordinatorLock) Lock() { l.r.stage.Lock() }
+
+func (l coordinatorLock) Unlock() {
+	flushOutbox(&l.r.peers.out, l.r.peers.writesAside)
+	l.r.stage.Unlock()
 }
 
 // postToConsensus queues an input for the stage, and reports false if the replica is stopping.

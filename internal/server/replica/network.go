@@ -75,9 +75,6 @@ func (p *peerNetwork) send(m *pb.PeerMessage, toMember bool, passedAt clock.Inst
 	for _, which := range consensus.ConnectionsFor(m.Kind) {
 		p.sendBy(p.connTo(m.To, which), m, toMember, passedAt)
 	}
-	if m.Kind == pb.PeerMessage_POLL {
-		flushOutbox(&p.out, p.writesAside) // now, so that the follower applies what is committed while the master does
-	}
 }
 
 // sendBy takes our own connection, or nil if we have none.
