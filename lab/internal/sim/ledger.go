@@ -38,14 +38,15 @@ type ledger struct {
 	results       map[request]result
 	unrefused     map[sending]int          // how often a change has been sent, less the times that a full proxy has dropped it
 	large         map[request]*largeChange // that have been sent, and have no result yet
-	needRoom      map[request]bool         // the changes that full disks may refuse
-	disksHaveRoom bool                     // for good, and for long enough that the master must know it
-	barredThrough map[uint64]uint64        // by token, the last request that the log has denied a new lane
-	diskCap       int                      // that the last entry carried
-	endBegan      map[uint64]uint64        // by token, the term of the first step in the end of a session
-	changed       uint64                   // the last index that had a command
-	recorded      uint64                   // or that changed some record
-	waiting       map[string]uint64        // by name, the term that declared a wait that no change has ended
+	unrevealed    []modelBefore
+	needRoom      map[request]bool  // the changes that full disks may refuse
+	disksHaveRoom bool              // for good, and for long enough that the master must know it
+	barredThrough map[uint64]uint64 // by token, the last request that the log has denied a new lane
+	diskCap       int               // that the last entry carried
+	endBegan      map[uint64]uint64 // by token, the term of the first step in the end of a session
+	changed       uint64            // the last index that had a command
+	recorded      uint64            // or that changed some record
+	waiting       map[string]uint64 // by name, the term that declared a wait that no change has ended
 
 	state   *state.State
 	records store
@@ -116,6 +117,9 @@ func (l *ledger) applied(r *replica, e *raftpb.Entry) {
 		batch := &pb.Batch{}
 		must(batch.UnmarshalVT(data))
 		l.note("entry %d of term %d is %v", e.GetIndex(), e.GetTerm(), batch)
+		if r.status.Epoch == 0 && len(batch.Commands) > 0 {
+			l.unrevealed = append(l.unrevealed, modelBefore{e.GetIndex(), l.model.copyForTrying()})
+		}
 		l.apply(r, e, batch)
 	}
 	l.digests = append(l.digests, l.records.digest)
@@ -264,6 +268,7 @@ func (l *ledger) reveal(index uint64) {
 	if index <= l.revealed {
 		return
 	}
+	l.unrevealed = slices.DeleteFunc(l.unrevealed, func(m modelBefore) bool { return m.index <= index })
 	news := l.changed > l.revealed
 	if l.revealed = index; news {
 		for _, c := range l.clients {

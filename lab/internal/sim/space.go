@@ -5,6 +5,7 @@ package sim
 // never take effect, though copies of it are still on their way (P8, Q2, B1, B2).
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -68,9 +69,36 @@ func (l *ledger) follow(by request, txn *pb.Txn) {
 		l.needRoom[by] = true
 	}
 	if l.large[by] == nil && slices.ContainsFunc(txn.GetOps(), isLarge) {
-		l.large[by] = &largeChange{txn, map[pb.Code]bool{}}
+		c := &largeChange{txn, map[pb.Code]bool{}}
+		l.large[by] = c
 		l.noteFailures()
+		for _, before := range l.unrevealed {
+			if before.model.isOpen(by.session) {
+				_, code := before.model.try(by.session, txn)
+				c.codes[code] = true
+			}
+		}
 	}
+}
+
+// A modelBefore is the model as it was before an entry that only followers have applied. That entry is not yet true: see reveal.
+type modelBefore struct {
+	index uint64
+	model *model
+}
+
+// copyForTrying returns a model on which try gives what it does now.
+func (m *model) copyForTrying() *model {
+	c := *m
+	c.files, c.sessions, c.ending, c.quotas = maps.Clone(m.files), maps.Clone(m.sessions), maps.Clone(m.ending), maps.Clone(m.quotas)
+	c.locks = map[string]*modelLock{}
+	for path, lock := range m.locks {
+		c.locks[path] = &modelLock{generation: lock.generation}
+		for _, claim := range lock.queue {
+			c.locks[path].queue = append(c.locks[path].queue, new(*claim))
+		}
+	}
+	return &c
 }
 
 // noteFailures tries each large change on the model as it is now.
