@@ -5,7 +5,8 @@
 // Save, and are appended to files that are synced lazily, since the log can replay their tail. Nothing in the cell waits
 // for this package. Whatever it loses, to a snapshot, a crash or a slow disk, is a hole between two files.
 //
-//	queue.go     takes each Save, and record.go appends its events, with the old contents that only the store still has
+//	queue.go     takes each Save, and record.go appends its events
+//	contents.go  reads the old contents that only the store still has
 //	copy.go      fills holes from the other replicas
 //	keep.go      holds the files to their age and size, erases what is purged, and merges small files
 //	usage.go     finds the subtrees that are over their share, and trims.go says what they have lost

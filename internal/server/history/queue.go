@@ -6,6 +6,7 @@ package history
 import (
 	"errors"
 	"slices"
+	"sort"
 	"sync/atomic"
 	"time"
 
@@ -79,6 +80,10 @@ func (c *chunk) thin() {
 	c.trims.fit(maxTrimBytes)
 }
 
+func (c *chunk) eventsAfter(at pb.Position) []*pb.HistoryEvent {
+	return c.events[sort.Search(len(c.events), func(i int) bool { return at.Before(c.events[i].Position()) }):]
+}
+
 func (c *chunk) close() {
 	if c.store != nil {
 		_ = c.store.Close() // it was only read
@@ -97,10 +102,6 @@ func (q *queue) discard() {
 	for c := range q.chunks {
 		c.close()
 	}
-}
-
-func needsStore(e *pb.HistoryEvent) bool {
-	return e.Old.GetHasContents() && len(e.Old.Contents) < int(e.Old.Size)
 }
 
 // Record takes a Save's events, before the store has that Save. One goroutine makes all the calls. It does not wait, but briefly for a flush.

@@ -5,9 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
-	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -23,6 +20,7 @@ type recorder struct {
 	open    *segmentWriter // nil between segments
 	noted   *chunk         // the last whose trims it has
 	body    []byte         // its memory is used again
+	reader  contentsReader
 
 	isUnsynced bool // some events are
 	syncedAt   time.Time
@@ -65,18 +63,12 @@ func (r *recorder) write(ctx context.Context, c *chunk) error {
 	}
 	now := timeOfDay()
 	hasPurge := false
-	for _, e := range c.events {
-		if !reached.Before(e.Position()) {
-			continue
-		}
+	for e := range r.reader.withContents(c.store, c.eventsAfter(reached)) {
 		if err := r.begin(ctx, c, reached, now); err != nil {
 			return err
 		}
 		reached = e.Position()
 		hasPurge = hasPurge || e.Op == pb.HistoryEvent_PURGE
-		if needsStore(e) {
-			readContents(c.store, e)
-		}
 		if err := r.add(e, now); err != nil {
 			return err
 		}
@@ -115,15 +107,6 @@ func (r *recorder) begin(ctx context.Context, c *chunk, at pb.Position, now uint
 	}
 	r.open.setTimes(now, now)
 	return r.open.err
-}
-
-// readContents gives an event the old contents, until the store is next read, or else says that it lacks them.
-func readContents(store Store, e *pb.HistoryEvent) {
-	contents, err := store.Get(state.ContentsKey(e.Path))
-	e.Old.HasContents = err == nil && xxhash.Sum64(contents) == e.Old.Checksum
-	if e.Old.HasContents {
-		e.Old.Contents = contents
-	}
 }
 
 func (r *recorder) add(e *pb.HistoryEvent, now uint64) error {
