@@ -34,6 +34,9 @@ type changedNode struct {
 	lock         *pb.LockRecord // set as it is captured
 }
 
+// maxKeptRoom is for how many changes there is room after a take that had as many.
+const maxKeptRoom = 1 << 15
+
 func newChangeSet() changeSet {
 	return changeSet{dirty: map[string]struct{}{}, lanePages: map[uint64]uint64{}}
 }
@@ -142,7 +145,7 @@ func (c *changeSet) prepareNodes(limit int) []changedNode {
 // takeNodes is take for the nodes, and follows it.
 func (c *changeSet) takeNodes() []changedNode {
 	nodes := c.nodes
-	c.nodes = make([]changedNode, 0, min(len(nodes), 2*defaultStepLimits.Records))
+	c.nodes = make([]changedNode, 0, min(len(nodes), maxKeptRoom))
 	c.preparedNodes = 0
 	c.firstPlace = (c.firstPlace + 1<<16) % (notChanged / 2)
 	return nodes
@@ -152,8 +155,8 @@ func (c *changeSet) takeNodes() []changedNode {
 func (c *changeSet) take() []changedRecord {
 	records := c.prepared
 	c.prepared = nil
-	c.dirty = make(map[string]struct{}, min(len(records)-len(c.sessions), defaultStepLimits.Records))
-	c.sessions = make([]uint64, 0, min(len(c.sessions), 2*defaultStepLimits.Records))
+	c.dirty = make(map[string]struct{}, min(len(records)-len(c.sessions), maxKeptRoom/8))
+	c.sessions = make([]uint64, 0, min(len(c.sessions), maxKeptRoom))
 	c.preparedSessions = 0
 	return records
 }

@@ -158,18 +158,19 @@ func TestAuditsAgreeWhereverContentsAre(t *testing.T) {
 	}
 }
 
-func TestOnlyManyWritesToFewFilesAreMostlyOverwrites(t *testing.T) {
+func TestASaveHasTheLastOfManyWrites(t *testing.T) {
 	const writes = 2000
-	for files, want := range map[int]bool{10: true, writes: false} {
+	for _, files := range []int{10, writes} {
 		s := newStoredState()
+		s.save()
 		for i := range writes {
 			s.write(fmt.Sprint("/", i%files), fmt.Sprint(large, i))
 		}
-		if s.MostlyOverwrites() != want {
-			t.Errorf("%d files: MostlyOverwrites is %v", files, !want)
+		if s.UntakenRevisions() != writes {
+			t.Errorf("%d files: %d revisions are untaken", files, s.UntakenRevisions())
 		}
-		if s.save(); s.MostlyOverwrites() || string(s.disk[contentsKey("/9")]) != fmt.Sprint(large, writes-files+9) {
-			t.Errorf("%d files: after a save MostlyOverwrites is %v, and the store has %q", files, s.MostlyOverwrites(), s.disk[contentsKey("/9")])
+		if s.save(); s.UntakenRevisions() != 0 || string(s.disk[contentsKey("/9")]) != fmt.Sprint(large, writes-files+9) {
+			t.Errorf("%d files: after a save %d revisions are untaken, and the store has %q", files, s.UntakenRevisions(), s.disk[contentsKey("/9")])
 		}
 	}
 }

@@ -35,12 +35,8 @@ func sessionKey(token uint64) string {
 	return string(key[:])
 }
 
-// MostlyOverwrites reports whether the changes since TakeChanges are many, and mostly
-// to records that had changed already. To wait then spares the store the most.
-func (s *State) MostlyOverwrites() bool {
-	const many = 1000
-	return s.meta.revision-s.Contents.takenRevision > uint64(s.changes.len()+len(s.Locks.claims.changed)+many)
-}
+// UntakenRevisions returns how far the revision has risen since TakeChanges.
+func (s *State) UntakenRevisions() uint64 { return s.meta.revision - s.Contents.takenRevision }
 
 // PrepareChanges does a part of TakeChanges' work if that is too much for one step, and reports whether
 // the rest is little enough. Entries may be applied between calls, but no Save may be under way.

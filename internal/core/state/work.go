@@ -31,8 +31,8 @@ type StepLimits struct {
 	Records int
 }
 
-// defaultStepLimits take a millisecond or two each. All but Records decide what an entry does, so they are fixed for each cell version.
-var defaultStepLimits = StepLimits{Promotions: 1024, Claims: 512, Interests: 1024, Records: 4096}
+// defaultStepLimits take up to a millisecond or two each. All but Records decide what an entry does, so they are fixed for each cell version.
+var defaultStepLimits = StepLimits{Promotions: 1024, Claims: 512, Interests: 1024, Records: 1024}
 
 // SetStepLimits is for a simulation whose sessions are too small to need steps. All of a cell's states must use the same.
 func (s *State) SetStepLimits(steps StepLimits) { s.meta.steps = steps }
