@@ -22,14 +22,17 @@ import (
 
 const blobSuffix = ".blob"
 
+// soonerDepth takes the place of the policy's while many values are old.
+const soonerDepth = 24
+
 func blobPolicy() pebble.ValueSeparationPolicy {
 	return pebble.ValueSeparationPolicy{
 		Enabled:     true,
-		MinimumSize: 512,
+		MinimumSize: 257, // all contents that have a record of their own, so that their keys lie close
 		// No blob file is rewritten on its own. Space comes back when a compaction
 		// finds a table's values spread over this many files, and gathers them.
 		TargetGarbageRatio:    1,
-		MaxBlobReferenceDepth: 24,
+		MaxBlobReferenceDepth: 3 * soonerDepth,
 	}
 }
 

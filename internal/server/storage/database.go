@@ -34,6 +34,7 @@ type database struct {
 	scheduler compactionScheduler
 	hold      compactionHold
 	catalog   catalog
+	blocks    blockCache
 	fullDisk  *fullDisk
 	live      atomic.Bool // false while it is staged, when it gives way to the others if the disk is full
 
@@ -89,6 +90,8 @@ func openDatabase(dir folder, opts Options, create bool) (*database, error) {
 	o.Experimental.CompactionScheduler = &db.scheduler
 	db.options = o.Clone()
 	db.options.EnsureDefaults()
+	db.blocks.open(o)
+	defer o.Cache.Unref()
 	if db.pebble, err = pebble.Open(dir.path, o); err != nil {
 		return nil, db.fail(err)
 	}
@@ -160,6 +163,7 @@ func (db *database) commit(batch *pebble.Batch, index uint64) error {
 	if err := errors.Join(batch.Commit(pebble.NoSync), batch.Close()); err != nil {
 		return db.fail(err)
 	}
+	db.measure()
 	db.mu.Lock()
 	defer db.mu.Unlock()
 	db.saved = progress{index, db.saved.bytes + size}
@@ -254,6 +258,7 @@ func (db *database) flush() {
 	}
 	done, err := db.pebble.AsyncFlush()
 	db.latch.trip(err)
+	db.measure()
 	select {
 	case <-done:
 	case <-db.latch.tripped:
@@ -264,7 +269,7 @@ func (db *database) flush() {
 	if !db.hold.active.Load() {
 		db.scheduler.start()
 	}
-	db.topLevelDepth.Store(db.pebble.Metrics().Levels[0].Sublevels)
+	db.measure()
 	db.mu.Lock()
 	defer db.mu.Unlock()
 	db.durable = goal

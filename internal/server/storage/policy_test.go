@@ -8,7 +8,7 @@ import (
 // Pebble itself checks only the policy that it is opened with.
 func TestEveryBlobPolicyIsValid(t *testing.T) {
 	var r reclaimer
-	for _, next := range []func(bool){r.lowOnSpace.Store, r.running.Store, r.rewriting.Store} {
+	for _, next := range []func(bool){r.hasManyOldValues.Store, r.lowOnSpace.Store, r.running.Store, r.rewriting.Store} {
 		next(true)
 		o := pebbleOptions(InMemory().withDefaults(), newFailureLatch(), func() {})
 		o.Experimental.ValueSeparationPolicy = r.blobPolicy

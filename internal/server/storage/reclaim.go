@@ -56,6 +56,8 @@ type reclaimer struct {
 	pinnedSince time.Time   // since when Views have kept it over; zero if they do not
 	evictions   atomic.Int64
 
+	hasManyOldValues atomic.Bool // set by measure: they are over a third of what the blob files hold
+
 	// These are set by Reclaim.
 	running   atomic.Bool
 	rewriting atomic.Bool // it is at step 2
@@ -81,6 +83,8 @@ func (r *reclaimer) blobPolicy() pebble.ValueSeparationPolicy {
 		policy.MaxBlobReferenceDepth = 1 // the least that Pebble allows
 	case r.running.Load(), r.lowOnSpace.Load():
 		policy.MaxBlobReferenceDepth = math.MaxInt32
+	case r.hasManyOldValues.Load():
+		policy.MaxBlobReferenceDepth = soonerDepth
 	}
 	return policy
 }
@@ -102,8 +106,7 @@ type usage struct {
 }
 
 func (db *database) usage() usage {
-	m := db.pebble.Metrics()
-	db.topLevelDepth.Store(m.Levels[0].Sublevels)
+	m := db.measure()
 	tables := m.Table.Local.LiveSize
 	return usage{
 		current:      int64(tables + m.BlobFiles.LiveSize),
