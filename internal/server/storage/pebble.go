@@ -21,9 +21,6 @@ const (
 
 const blockCacheBytes = 32 << 20
 
-// Keys begin with their kind, which is a small number. The cell's own record shares its tables with the sessions', and with the position.
-const lastJoinedKind, firstUnusedKind = 2, 16
-
 // writeBackPauseAt halves the pause for each so many flushes that await compaction. At a
 // fixed pace they would pile up for as long as a burst lasts, and every read must look through them all.
 func writeBackPauseAt(topLevelDepth int) time.Duration {
@@ -45,9 +42,6 @@ func pebbleOptions(opts Options, latch *failureLatch, pause func()) *pebble.Opti
 		CacheSize:          2*memTable + blockCacheBytes, // see blockCache
 		MaxOpenFiles:       500,
 
-		// A compaction rewrites the keys of the next level, and a flush has some all over those. Reads pass most tables by their filters.
-		L0CompactionThreshold: 12,
-
 		// Pebble's own stalls never end if the disk fails, so database.save holds writers back instead.
 		MemTableStopWritesThreshold: math.MaxInt32,
 		L0StopWritesThreshold:       math.MaxInt32,
@@ -68,26 +62,12 @@ func pebbleOptions(opts Options, latch *failureLatch, pause func()) *pebble.Opti
 	// A blob file is as large as its table, and is freed only if there is room for a copy of its live values (relocate.go).
 	o.TargetFileSizes[1] = max(opts.FlushSize, 128<<10)
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	o.Experimental.SpanPolicyFunc = endTablesAtKinds
 	o.Experimental.FileCacheShards = 1
 	o.Experimental.ReadSamplingMultiplier = -1
 	if opts.tunePebble != nil {
 		opts.tunePebble(o)
 	}
 	return o
-}
-
-// endTablesAtKinds keeps apart the records whose keys begin with different bytes. Each kind
-// changes at its own rate, and is then compacted at its own. And a read of one kind meets no filter of another.
-func endTablesAtKinds(first []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
-	kind := byte(0)
-	if len(first) > 1 {
-		kind = first[1]
-	}
-	if kind = max(kind, lastJoinedKind); kind < firstUnusedKind {
-		end = []byte{recordPrefix, kind + 1}
-	}
-	return pebble.SpanPolicy{}, end, nil
 }
 
 // classifyError interprets an error from Pebble, which does not mark every kind of
