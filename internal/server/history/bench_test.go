@@ -22,19 +22,25 @@ func processorTime() time.Duration {
 	return time.Duration(used.Utime.Nano() + used.Stime.Nano())
 }
 
-// BenchmarkAFullHistory gives the processor's time for each overwrite of the main job's files, once the
+// BenchmarkAFullHistory gives the processor's time for each overwrite of a job's files, once the
 // history is full and must trim as fast as it grows. It leaves out reads of the store. Run it with -benchtime=1000000x.
 func BenchmarkAFullHistory(b *testing.B) {
+	b.Run("tallowmere", func(b *testing.B) { fillHistory(b, 300_000, 1, 700) })
+	b.Run("region", func(b *testing.B) { fillHistory(b, 3_000_000, 100_000, 250) })
+}
+
+// fillHistory writes to files, of which so many are about equally popular.
+func fillHistory(b *testing.B, files uint64, popular, medianSize float64) {
 	const limit, each = 256 << 20, 500
 	m := &member{name: "a", cfg: Config{FS: vfs.Default, Dir: b.TempDir(), Bytes: limit, Logger: slog.New(slog.DiscardHandler)}}
 	m.rig = &rig{members: []*member{m}}
 	m.start()
 	defer m.stop()
 	dice := rand.New(rand.NewPCG(1, 2))
-	skewed := rand.NewZipf(dice, 1.01, 1, 300_000)
-	paths := make([]string, 300_001)
+	skewed := rand.NewZipf(dice, 1.01, popular, files)
+	paths := make([]string, files+1)
 	for i := range paths {
-		paths[i] = fmt.Sprintf("/work/state/d%04d/f%06d", dice.IntN(3000), i)
+		paths[i] = fmt.Sprintf("/work/state/d%04d/f%06d", dice.Uint64N(files/1000+3000), i)
 	}
 	contents := make([]byte, pb.MaxFile)
 	var checksums []uint64
@@ -48,7 +54,7 @@ func BenchmarkAFullHistory(b *testing.B) {
 			index++
 			for i := range uint64(each) {
 				revision++
-				size := min(int(700*math.Exp(1.2*dice.NormFloat64())), len(contents))
+				size := min(int(medianSize*math.Exp(1.2*dice.NormFloat64())), len(contents))
 				old := &pb.PastNode{Instance: revision, Generation: revision, AclGeneration: revision, Size: uint32(size), Checksum: checksums[size], Writer: "masters", HasContents: true, Contents: contents[:size]}
 				s.List = append(s.List, &pb.HistoryEvent{Revision: revision, Number: pb.FirstNumberIn(index) + i, Principal: "masters", Session: revision, Path: paths[skewed.Uint64()], Old: old})
 			}
@@ -59,7 +65,7 @@ func BenchmarkAFullHistory(b *testing.B) {
 			}
 		}
 	}
-	record(3 * limit / 1500)
+	record(3 * limit / int(2*medianSize+100))
 	began := processorTime()
 	b.ResetTimer()
 	record(b.N)

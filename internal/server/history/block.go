@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 	"strings"
 	"unsafe"
 
@@ -86,8 +87,8 @@ func (r *record) appendTo(b []byte) []byte {
 	return protowire.AppendBytes(protowire.AppendString(b, r.path), r.body)
 }
 
-// parseRecords takes bytes that have passed their checksum.
-func parseRecords(b []byte) (records []record) {
+// appendRecords takes bytes that have passed their checksum.
+func appendRecords(records []record, b []byte) []record {
 	number := func() uint64 {
 		v, n := protowire.ConsumeVarint(b)
 		b = b[n:]
@@ -99,7 +100,7 @@ func parseRecords(b []byte) (records []record) {
 		return v
 	}
 	const usualBytes = 96
-	records = make([]record, 0, min(len(b)/usualBytes, maxBlockRecords))
+	records = slices.Grow(records, min(len(b)/usualBytes, maxBlockRecords))
 	for offset := 0; len(b) > 0; {
 		r := record{op: pb.HistoryEvent_Op(number()), at: pb.Position{Revision: number(), Number: number()}, size: int(number())}
 		path := field()
@@ -142,7 +143,10 @@ func readHead(f io.ReaderAt, offset int64) (block, error) {
 }
 
 func readPart(f io.ReaderAt, offset, size int64, sum uint32) ([]byte, error) {
-	part := make([]byte, size)
+	return readPartInto(make([]byte, size), f, offset, sum)
+}
+
+func readPartInto(part []byte, f io.ReaderAt, offset int64, sum uint32) ([]byte, error) {
 	if n, err := f.ReadAt(part, offset); n < len(part) {
 		return nil, fmt.Errorf("%w: %w", errDamaged, err)
 	}
@@ -152,9 +156,20 @@ func readPart(f io.ReaderAt, offset, size int64, sum uint32) ([]byte, error) {
 	return part, nil
 }
 
-func (b *block) readRecords(f io.ReaderAt) ([]record, error) {
-	part, err := readPart(f, b.offset+prefixBytes+b.headBytes, b.recordBytes, b.EventsChecksum)
-	return parseRecords(part), err
+// A blockRoom is the memory of a block's records, which the next may use again.
+type blockRoom struct {
+	bytes   []byte
+	records []record
+}
+
+func (b *block) readRecords(f io.ReaderAt, room *blockRoom) ([]record, error) {
+	room.bytes = slices.Grow(room.bytes[:0], int(b.recordBytes))
+	part, err := readPartInto(room.bytes[:b.recordBytes], f, b.offset+prefixBytes+b.headBytes, b.EventsChecksum)
+	if err != nil {
+		return nil, err
+	}
+	room.records = appendRecords(room.records[:0], part)
+	return room.records, nil
 }
 
 // loadContents gives some of the block's records their contents. If those are few, it reads each by itself.

@@ -15,6 +15,7 @@ var errReplaced = errors.New("a file of the history has gone")
 type keeper struct {
 	*History
 	builder *blockBuilder
+	room    blockRoom
 
 	usage   usage
 	counted map[uint64]bool // the segments, by id, that are in the usage
@@ -260,14 +261,23 @@ func (k *keeper) dropOldest(ctx context.Context, s *segment) error {
 	return k.swap(ctx, nil, s)
 }
 
+// eachRecord visits records of which nothing is good afterwards.
 func (k *keeper) eachRecord(s *segment, visit func(*record)) error {
+	return k.eachRecordUntil(s, func() bool { return false }, visit)
+}
+
+func (k *keeper) eachRecordUntil(s *segment, isDone func() bool, visit func(*record)) error {
 	return k.read(s, func(f segmentFile) error {
-		return f.eachBlock(anyBlock, func(_ *block, records []record) error {
+		for i := 0; i < len(f.blocks) && !isDone(); i++ {
+			records, err := f.blocks[i].readRecords(f, &k.room)
+			if err != nil {
+				return err
+			}
 			for i := range records {
 				visit(&records[i])
 			}
-			return nil
-		})
+		}
+		return nil
 	})
 }
 
@@ -328,12 +338,13 @@ func (k *keeper) trimOldest(ctx context.Context, segments []*segment, target int
 			break
 		}
 		over := 0
-		err := k.eachRecord(s, func(r *record) {
+		isWorthWriting := func() bool { return int64(over) >= s.size()/4 }
+		err := k.eachRecordUntil(s, isWorthWriting, func(r *record) {
 			if isOver(r) {
 				over += r.weight()
 			}
 		})
-		if err == nil && int64(over) >= s.size()/4 { // or it is not worth the writing
+		if err == nil && isWorthWriting() {
 			err = k.rewrite(ctx, []*segment{s}, drops)
 		}
 		if err != nil {

@@ -151,7 +151,7 @@ func (p *pager) skipToLast() error {
 // seenRecords returns those of a block that the query is for, and the viewer may see.
 func (p *pager) seenRecords(s *segment, b *block) (seen []record, err error) {
 	var records []record
-	if err := p.history.read(s, func(f segmentFile) (err error) { records, err = b.readRecords(f); return err }); err != nil {
+	if err := p.history.read(s, func(f segmentFile) (err error) { records, err = b.readRecords(f, new(blockRoom)); return err }); err != nil {
 		return nil, err
 	}
 	records = slices.DeleteFunc(records, func(r record) bool { return !p.wantsRecord(&r) })

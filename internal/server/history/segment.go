@@ -81,14 +81,16 @@ func (d folder) read(s *segment, use func(segmentFile) error) error {
 	return use(segmentFile{s, f})
 }
 
-// eachBlock visits the records of those blocks that are wanted.
+// eachBlock visits the records of those blocks that are wanted. The visit may keep their paths, but not the slice.
 func (f segmentFile) eachBlock(wants func(*block) bool, visit func(*block, []record) error) error {
+	var room blockRoom
 	for i := range f.blocks {
 		b := &f.blocks[i]
 		if b.recordBytes == 0 || !wants(b) {
 			continue
 		}
-		records, err := b.readRecords(f)
+		room.bytes = nil
+		records, err := b.readRecords(f, &room)
 		if err == nil {
 			err = visit(b, records)
 		}
@@ -174,7 +176,7 @@ func (f segmentFile) readHeads(cell uint64) error {
 }
 
 func (b *block) isWhole(f segmentFile) bool {
-	records, err := b.readRecords(f)
+	records, err := b.readRecords(f, new(blockRoom))
 	return err == nil && b.loadContents(f, records) == nil
 }
 
