@@ -25,6 +25,12 @@ func (c Changes) Records() iter.Seq[Record] {
 	}
 }
 
+// List returns all the Records.
+func (c Changes) List() []Record {
+	usual := len(c.records) + len(c.claims) + len(c.interests.pages) + 1 + 2*len(c.nodes)
+	return slices.AppendSeq(make([]Record, 0, usual), c.Records())
+}
+
 // Keys and values are cut from chunks, which the caller may keep.
 const (
 	usualRecordBytes = 128
@@ -36,6 +42,9 @@ type recordEncoder struct {
 	yield      func(Record) bool
 	chunk      []byte
 	chunkBytes int
+
+	session sessionRoom
+	node    pb.NodeRecord
 }
 
 // A changedKey is that of one of a list of changes.
@@ -93,7 +102,7 @@ func (e *recordEncoder) others(all []changedRecord, keys []changedKey) bool {
 		r := Record{Key: k.key}
 		switch changed := &all[k.place]; {
 		case changed.session != nil:
-			r.Value = e.encode(changed.session.record(changed.session.lanes))
+			r.Value = e.encode(changed.session.record(changed.session.lanes, &e.session))
 		case changed.value != nil:
 			r.Value = e.encode(changed.value)
 		default:
@@ -119,7 +128,7 @@ func (e *recordEncoder) nodes(all []changedNode, keys []changedKey) bool {
 		changed := &all[k.place]
 		r := Record{Key: k.key, Delete: changed.node == nil}
 		if !r.Delete {
-			value := changed.node.record()
+			value := changed.node.recordIn(&e.node)
 			value.Lock = changed.lock
 			r.Value = e.encode(value)
 		}

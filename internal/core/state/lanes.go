@@ -32,11 +32,15 @@ func newLane(r *pb.Reply, sum uint64) lane {
 	return l
 }
 
-func (l *lane) reply() *pb.Reply {
+func (l *lane) reply() *pb.Reply { return l.replyIn(&pb.Reply{}) }
+
+// replyIn may fill in a spare, which must have had no other use.
+func (l *lane) replyIn(spare *pb.Reply) *pb.Reply {
 	if l.whole != nil {
 		return l.whole
 	}
-	return &pb.Reply{Id: l.id, Revision: l.revision, Fingerprint: l.fingerprint, Error: l.failure}
+	spare.Id, spare.Revision, spare.Fingerprint, spare.Error = l.id, l.revision, l.fingerprint, l.failure
+	return spare
 }
 
 // LaneBarVersion is the cell version from which a change can be finished without giving its session a new lane.
@@ -176,11 +180,11 @@ func (st *SessionTable) record(rest string) pb.Message {
 		page := int(rest[tokenLen])
 		if lanes := sess.lanePage(page); lanes != nil {
 			st.verifyLanes(sess, page*pageLanes, len(lanes))
-			return &pb.SessionRecord{Lanes: repliesOf(lanes)}
+			return &pb.SessionRecord{Lanes: new(sessionRoom).repliesOf(lanes)}
 		}
 		return nil
 	}
-	return sess.record(st.ownLanes(sess))
+	return sess.record(st.ownLanes(sess), new(sessionRoom))
 }
 
 // ownLanes checks and returns those that are in a session's own record.
@@ -211,23 +215,36 @@ func (st *SessionTable) capture(records []changedRecord, tokens []uint64) []chan
 	return records
 }
 
+// A sessionRoom is the memory of a session's record, which the next may use again.
+type sessionRoom struct {
+	record    pb.SessionRecord
+	principal pb.Principal
+	spares    []pb.Reply
+	replies   []*pb.Reply
+}
+
 // record may use nothing that a session shares with a copy of itself, and that can change: see capture.
-func (sess *Session) record(lanes []lane) *pb.SessionRecord {
-	return &pb.SessionRecord{
-		Id: sess.ID, Evicted: sess.Evicted, Lease: int64(sess.Lease), Ending: sess.ending, Lanes: repliesOf(lanes), Cancelled: slices.Clone(sess.cancelled), // mutant:own-lease-record
-		Principal: &pb.Principal{Name: sess.Principal(), Role: sess.role}, BarredThrough: sess.bar.through, BarredFromLane: sess.bar.fromLane,
+func (sess *Session) record(lanes []lane, room *sessionRoom) *pb.SessionRecord {
+	room.principal = pb.Principal{Name: sess.Principal(), Role: sess.role}
+	room.record = pb.SessionRecord{
+		Id: sess.ID, Evicted: sess.Evicted, Lease: int64(sess.Lease), Ending: sess.ending, Lanes: room.repliesOf(lanes), Cancelled: slices.Clone(sess.cancelled), // mutant:own-lease-record
+		Principal: &room.principal, BarredThrough: sess.bar.through, BarredFromLane: sess.bar.fromLane,
 		Grace: int64(sess.Grace), // mutant:own-grace-record
 
 		ForgottenThrough: sess.forgotten,
 	}
+	return &room.record
 }
 
-func repliesOf(lanes []lane) []*pb.Reply {
-	replies := make([]*pb.Reply, len(lanes))
-	for i := range lanes {
-		replies[i] = lanes[i].reply()
+func (room *sessionRoom) repliesOf(lanes []lane) []*pb.Reply {
+	if len(room.spares) < len(lanes) {
+		room.spares = make([]pb.Reply, len(lanes))
+		room.replies = make([]*pb.Reply, len(lanes))
 	}
-	return replies
+	for i := range lanes {
+		room.replies[i] = lanes[i].replyIn(&room.spares[i])
+	}
+	return room.replies[:len(lanes)]
 }
 
 // restoreLanes takes what repliesOf returned.

@@ -181,8 +181,10 @@ func (t *tree) walk(from string, visit func(path string, n *node) (more bool)) (
 	})
 }
 
-func (n *node) record() *pb.NodeRecord {
-	r := &pb.NodeRecord{
+func (n *node) record() *pb.NodeRecord { return n.recordIn(new(pb.NodeRecord)) }
+
+func (n *node) recordIn(r *pb.NodeRecord) *pb.NodeRecord {
+	*r = pb.NodeRecord{
 		Dir: n.dir, Owner: n.owner, Instance: n.instance, Generation: n.generation, AclGeneration: n.aclGeneration,
 		Listing: n.listing, Checksum: n.checksum, Acl: n.acl, Writer: n.writer.name,
 		Created: uint64(n.created), Modified: uint64(n.modified), Stage: n.stage,

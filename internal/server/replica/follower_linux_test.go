@@ -12,7 +12,6 @@ import (
 	"path/filepath"
 	"runtime"
 	"runtime/pprof"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -160,7 +159,7 @@ func (f *follower) beginSave() {
 			view := func() (history.Store, error) { return f.store.View() }
 			f.history.Record(history.Save{Events: changes.Events, StoreIndex: f.store.Index(), Index: index, View: view})
 		}
-		if err := f.store.Save(nil, index, slices.Collect(changes.Records())); err != nil {
+		if err := f.store.Save(nil, index, changes.List()); err != nil {
 			panic(err)
 		}
 	}

@@ -18,7 +18,7 @@ const (
 )
 
 // maxReusedBatch covers a Save of a busy cell. A fresh buffer for each was a sixth of a follower's garbage.
-const maxReusedBatch = 8 << 20
+const maxReusedBatch = 32 << 20
 
 // A database is one store-N folder: the live Store, or a snapshot being staged.
 //
