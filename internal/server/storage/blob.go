@@ -117,13 +117,17 @@ func (r *blobReader) visitBlock(i int, visit func(value []byte)) error {
 		return err
 	}
 	defer data.Release()
-	const headerSize, valuesColumn = 0, 0
-	rows := colblk.DecodeBlock(data.BlockData(), headerSize)
-	values := rows.RawBytes(valuesColumn)
-	for row := range rows.Rows() {
+	values := blobValues(data.BlockData())
+	for row := range values.Slices() {
 		visit(values.At(row))
 	}
 	return nil
+}
+
+func blobValues(block []byte) colblk.RawBytes {
+	const headerSize, valuesColumn = 0, 0
+	rows := colblk.DecodeBlock(block, headerSize)
+	return rows.RawBytes(valuesColumn)
 }
 
 func (r *blobReader) close() { _ = r.readable.Close() } // only read

@@ -35,6 +35,7 @@ type database struct {
 	hold      compactionHold
 	catalog   catalog
 	blocks    blockCache
+	lentBlobs sync.Map // see lendingFS
 	fullDisk  *fullDisk
 	live      atomic.Bool // false while it is staged, when it gives way to the others if the disk is full
 
@@ -90,6 +91,7 @@ func openDatabase(dir folder, opts Options, create bool) (*database, error) {
 	o.Experimental.CompactionScheduler = &db.scheduler
 	db.options = o.Clone()
 	db.options.EnsureDefaults()
+	o.FS = lendingFS{o.FS, &db.lentBlobs}
 	db.blocks.open(o)
 	defer o.Cache.Unref()
 	if db.pebble, err = pebble.Open(dir.path, o); err != nil {

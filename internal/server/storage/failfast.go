@@ -15,16 +15,18 @@ const largeRead = 1 << 10
 
 // checkBlock takes what one read has given.
 func checkBlock(read []byte) error {
-	if len(read) < largeRead {
-		return nil
+	if len(read) >= largeRead && !isSoundBlock(read) {
+		return damaged("a block of %d bytes fails its checksum", len(read)-block.TrailerLen)
 	}
+	return nil
+}
+
+// isSoundBlock takes one with its trailer.
+func isSoundBlock(read []byte) bool {
 	var crc block.Checksummer
 	crc.Init(block.ChecksumTypeCRC32c)
 	data, trailer := read[:len(read)-block.TrailerLen], read[len(read)-block.TrailerLen:]
-	if crc.Checksum(data, trailer[0]) != le.Uint32(trailer[1:]) {
-		return damaged("a block of %d bytes fails its checksum", len(data))
-	}
-	return nil
+	return crc.Checksum(data, trailer[0]) == le.Uint32(trailer[1:])
 }
 
 // A failFastReadable checks blocks so. Nor does it read one again that has failed: that may take the disk seconds.

@@ -24,5 +24,5 @@ func (v *View) Get(key string) ([]byte, error) {
 	if !v.iter.SeekPrefixGE(append([]byte{recordPrefix}, key...)) {
 		return nil, v.iter.Error()
 	}
-	return v.iter.ValueAndErr()
+	return v.values.valueAt(v.iter, &v.db.lentBlobs)
 }

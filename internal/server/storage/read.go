@@ -2,9 +2,8 @@ package storage
 
 import (
 	"bytes"
-	"errors"
-
-	"github.com/cockroachdb/pebble/v2"
+	"cmp"
+	"sync"
 )
 
 // Get returns a copy of a record's value as of the latest Save or Install, or nil if there is none.
@@ -31,13 +30,21 @@ func (s *Store) beginGet() (*database, error) {
 	return s.live, err
 }
 
-func (db *database) get(key string) ([]byte, error) {
-	value, closer, err := db.pebble.Get(append([]byte{recordPrefix}, key...))
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, db.err()
-	} else if err != nil {
+var valueReaders = sync.Pool{New: func() any { return new(valueReader) }}
+
+func (db *database) get(key string) (value []byte, _ error) {
+	iter, err := db.pebble.NewIter(nil)
+	if err != nil {
 		return nil, db.fail(err)
 	}
-	value = bytes.Clone(value)
-	return value, db.fail(closer.Close())
+	if iter.SeekPrefixGE(append([]byte{recordPrefix}, key...)) {
+		r := valueReaders.Get().(*valueReader)
+		defer valueReaders.Put(r)
+		value, err = r.valueAt(iter, &db.lentBlobs)
+		value = bytes.Clone(value)
+	}
+	if err = db.fail(cmp.Or(err, iter.Close())); err != nil {
+		return nil, err
+	}
+	return value, nil
 }

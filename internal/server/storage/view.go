@@ -16,6 +16,7 @@ type View struct {
 	db   *database
 	iter *pebble.Iterator // nil once closed
 
+	values    valueReader
 	evictions int64 // of the database's Views, before this one was made
 }
 
