@@ -72,12 +72,17 @@ func (r *Replica) writeStore() {
 
 // fetch reports through the urgent queue: the reads that wait have had their turn once.
 func (r *Replica) fetch(f *node.Fetch) {
-	for _, file := range f.Files {
-		var err error
-		if file.Found, err = r.disk.store.Get(file.Key()); err != nil {
-			r.stop(fmt.Errorf("cannot read the store in %s: %w", r.cfg.Dir, err))
-			return
-		}
+	keys := make([]string, len(f.Files))
+	for i, file := range f.Files {
+		keys[i] = file.Key()
+	}
+	found, err := r.disk.store.GetAll(keys)
+	if err != nil {
+		r.stop(fmt.Errorf("cannot read the store in %s: %w", r.cfg.Dir, err))
+		return
+	}
+	for i, file := range f.Files {
+		file.Found = found[i]
 	}
 	r.inputs.postUrgent(func(clock.Instant) { r.node.Fetched(f) })
 }

@@ -307,15 +307,19 @@ func BenchmarkFollower(b *testing.B) {
 	})
 	f.phase("overwrite", func() (int, time.Duration) { return f.overwrite(m, sets) })
 	f.phase("get", func() (int, time.Duration) {
-		const gets = 200_000
+		const fetches, tries = 3000, 64
 		found := 0
-		for range gets {
-			set := sets[len(sets)-1]
-			if path := set.path(m.draw(set.count**followedScale, 0.5)); f.state.Contents.IsSpilled(path) {
-				_, err := f.store.Get(state.ContentsKey(path))
-				f.check(err)
-				found++
+		for range fetches {
+			var keys []string
+			for range tries {
+				set := sets[len(sets)-1]
+				if path := set.path(m.draw(set.count**followedScale, 0.5)); f.state.Contents.IsSpilled(path) {
+					keys = append(keys, state.ContentsKey(path))
+				}
 			}
+			_, err := f.store.GetAll(keys)
+			f.check(err)
+			found += len(keys)
 		}
 		return found, 0
 	})

@@ -5,6 +5,7 @@ package storage
 // memory that is used again, from the file as Pebble has it open. journal/follower-cpu.md has the measurements.
 
 import (
+	"strconv"
 	"strings"
 	"sync"
 
@@ -18,25 +19,27 @@ import (
 // A lendingFS knows which blob files Pebble has open.
 type lendingFS struct {
 	vfs.FS
-	lent *sync.Map // from a file's name to its *lentBlob
+	lent *sync.Map // from a file's id to its *lentBlob
 }
 
 func (fs lendingFS) Unwrap() vfs.FS { return fs.FS }
 
 func (fs lendingFS) Open(path string, opts ...vfs.OpenOption) (vfs.File, error) {
 	file, err := fs.FS.Open(path, opts...)
-	if err != nil || !strings.HasSuffix(path, blobSuffix) {
+	number, isBlob := strings.CutSuffix(fs.PathBase(path), blobSuffix)
+	if err != nil || !isBlob {
 		return file, err
 	}
-	b := &lentBlob{File: file, name: fs.PathBase(path), lent: fs.lent}
+	b := &lentBlob{File: file, lent: fs.lent}
+	b.id, _ = strconv.ParseUint(number, 10, 64) // Pebble has made the name
 	b.blocks = sync.OnceValues(b.readIndex)
-	fs.lent.LoadOrStore(b.name, b)
+	fs.lent.LoadOrStore(b.id, b)
 	return b, nil
 }
 
 type lentBlob struct {
 	vfs.File
-	name   string
+	id     uint64
 	lent   *sync.Map
 	blocks func() ([]block.Handle, error)
 
@@ -45,7 +48,7 @@ type lentBlob struct {
 }
 
 func (b *lentBlob) Close() error {
-	b.lent.CompareAndDelete(b.name, b)
+	b.lent.CompareAndDelete(b.id, b)
 	b.use.Lock()
 	defer b.use.Unlock()
 	b.isClosed = true
@@ -67,14 +70,19 @@ type valueReader struct {
 	blob   *lentBlob // nil if it has none
 	block  blob.BlockID
 	buffer []byte
+	key    []byte
 }
 
-// valueAt returns an iterator's value, which is good until either is next used.
+// get returns a record's value or nil, which is good until it or the iterator is next used.
 // It leaves Pebble to open a file, and to say what is wrong with one.
-func (r *valueReader) valueAt(iter *pebble.Iterator, lent *sync.Map) ([]byte, error) {
+func (r *valueReader) get(iter *pebble.Iterator, lent *sync.Map, key string) ([]byte, error) {
+	r.key = append(append(r.key[:0], recordPrefix), key...)
+	if !iter.SeekPrefixGE(r.key) {
+		return nil, iter.Error()
+	}
 	if id, size := blobOf(iter); id != 0 {
 		at := blob.DecodeHandleSuffix(iter.LazyValue().ValueOrHandle)
-		if b, ok := lent.Load(blobName(id)); ok && r.read(b.(*lentBlob), at.BlockID) {
+		if b, ok := lent.Load(id); ok && r.read(b.(*lentBlob), at.BlockID) {
 			if values, i := blobValues(r.buffer[:len(r.buffer)-block.TrailerLen]), int(at.ValueID); i < values.Slices() && int64(len(values.At(i))) == size {
 				return values.At(i), nil
 			}

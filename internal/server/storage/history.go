@@ -21,8 +21,5 @@ func (v *View) Get(key string) ([]byte, error) {
 	if v.db.reclaimer.evictions.Load() != v.evictions {
 		return nil, ErrViewTooOld
 	}
-	if !v.iter.SeekPrefixGE(append([]byte{recordPrefix}, key...)) {
-		return nil, v.iter.Error()
-	}
-	return v.values.valueAt(v.iter, &v.db.lentBlobs)
+	return v.values.get(v.iter, &v.db.lentBlobs, key)
 }

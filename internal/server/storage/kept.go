@@ -49,8 +49,8 @@ func (s *Store) Refill(key string, value []byte) error {
 	}
 	db.committing.Lock() // a save that came between our read and our commit would be undone
 	defer db.committing.Unlock()
-	old, err := db.get(key)
-	if err != nil || old == nil || len(old) > 0 { // mutant:S6-Refill
+	old, err := db.getAll([]string{key})
+	if err != nil || old[0] == nil || len(old[0]) > 0 { // mutant:S6-Refill
 		return err
 	}
 	batch, err := db.newBatch([]Record{{Key: []byte(key), Value: value}})

@@ -3,19 +3,29 @@ package storage
 import (
 	"bytes"
 	"cmp"
+	"slices"
 	"sync"
 )
 
 // Get returns a copy of a record's value as of the latest Save or Install, or nil if there is none.
 func (s *Store) Get(key string) ([]byte, error) {
+	values, err := s.GetAll([]string{key})
+	if err != nil {
+		return nil, err
+	}
+	return values[0], nil
+}
+
+// GetAll is Get for several keys, each of which then takes less time.
+func (s *Store) GetAll(keys []string) ([][]byte, error) {
 	for {
 		db, err := s.beginGet()
 		if err != nil {
 			return nil, err
 		}
-		value, err := db.get(key)
+		values, err := db.getAll(keys)
 		if db.gets.Done(); err == nil || db == s.current() {
-			return value, err
+			return values, err
 		}
 	}
 }
@@ -32,19 +42,29 @@ func (s *Store) beginGet() (*database, error) {
 
 var valueReaders = sync.Pool{New: func() any { return new(valueReader) }}
 
-func (db *database) get(key string) (value []byte, _ error) {
+// getAll reads in key order, so that it opens each table once.
+func (db *database) getAll(keys []string) ([][]byte, error) {
+	order := make([]int, len(keys))
+	for i := range order {
+		order[i] = i
+	}
+	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(keys[a], keys[b]) })
 	iter, err := db.pebble.NewIter(nil)
 	if err != nil {
 		return nil, db.fail(err)
 	}
-	if iter.SeekPrefixGE(append([]byte{recordPrefix}, key...)) {
-		r := valueReaders.Get().(*valueReader)
-		defer valueReaders.Put(r)
-		value, err = r.valueAt(iter, &db.lentBlobs)
-		value = bytes.Clone(value)
+	reader := valueReaders.Get().(*valueReader)
+	defer valueReaders.Put(reader)
+	values := make([][]byte, len(keys))
+	for _, i := range order {
+		var value []byte
+		if value, err = reader.get(iter, &db.lentBlobs, keys[i]); err != nil {
+			break
+		}
+		values[i] = bytes.Clone(value)
 	}
 	if err = db.fail(cmp.Or(err, iter.Close())); err != nil {
 		return nil, err
 	}
-	return value, nil
+	return values, nil
 }

@@ -28,6 +28,49 @@ func TestGetFindsTheLatestSave(t *testing.T) {
 	}
 }
 
+func TestGetAllKeepsTheOrderOfItsKeys(t *testing.T) {
+	s := openTestStore(vfs.NewMem())
+	want := map[string][]byte{}
+	for index := range uint64(6) {
+		var records []Record
+		for i := int(index); i < 300; i += 1 + int(index) {
+			key := fmt.Sprint(i)
+			want[key] = bytes.Repeat([]byte{byte(i), byte(index)}, 1+i*i%9000)
+			records = append(records, Record{Key: []byte(key), Value: want[key]})
+		}
+		check(s.Save(nil, index+1, records))
+		if index < 5 {
+			check(s.Sync())
+		}
+		var keys []string
+		for i := range 700 {
+			keys = append(keys, fmt.Sprint(i*37%350))
+		}
+		for i, got := range must(s.GetAll(keys)) {
+			if !bytes.Equal(got, want[keys[i]]) {
+				t.Fatalf("after save %d, key %s has %d bytes, and not those that were saved", index+1, keys[i], len(got))
+			}
+		}
+	}
+	check(s.Close())
+}
+
+// Pebble counts against its cache the memtables that Views keep.
+func TestViewsLeaveRoomForBlocks(t *testing.T) {
+	opts := testOptions(vfs.NewMem())
+	opts.FlushSize = 8 << 20
+	s := must(openFormatted(opts).OpenStore(0))
+	defer func() { check(s.Close()) }()
+	for index := range uint64(10) {
+		check(s.Save(nil, index+1, []Record{{Key: fmt.Append(nil, index), Value: []byte("v")}}))
+		defer must(s.View()).Close()
+		check(s.Sync())
+	}
+	if must(s.Get("0")); s.live.blocks.cache.Size() == 0 {
+		t.Error("the cache has kept no block")
+	}
+}
+
 func TestGetRacesInstalls(t *testing.T) {
 	record := Record{Key: []byte("k"), Value: make([]byte, 1000)}
 	stream, s := snapshotOf(holding(record)), openTestStore(vfs.NewMem())

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/sstable/block"
 )
 
 // CheckFiles reads the Store's files from the disk, and like a Scan stops the Store if it finds damage.
@@ -111,8 +113,16 @@ func checkBlob(dir folder, name string) error {
 		return err
 	}
 	defer r.close()
-	for i := 0; i < len(r.blocks) && err == nil; i++ {
-		err = r.visitBlock(i, func([]byte) {})
+	var read []byte
+	for _, b := range r.blocks {
+		size := int(b.Length) + block.TrailerLen
+		read = slices.Grow(read[:0], size)[:size]
+		if err := r.readable.ReadAt(context.Background(), read, int64(b.Offset)); err != nil {
+			return err
+		}
+		if size < largeRead && !isSoundBlock(read) { // the read has checked any other
+			return damaged("the block at %d in %s fails its checksum", b.Offset, name)
+		}
 	}
-	return err
+	return nil
 }
