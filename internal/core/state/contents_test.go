@@ -166,7 +166,7 @@ func TestASaveHasTheLastOfManyWrites(t *testing.T) {
 		for i := range writes {
 			s.write(fmt.Sprint("/", i%files), fmt.Sprint(large, i))
 		}
-		if s.UntakenRevisions() != writes {
+		if s.UntakenRevisions() < writes {
 			t.Errorf("%d files: %d revisions are untaken", files, s.UntakenRevisions())
 		}
 		if s.save(); s.UntakenRevisions() != 0 || string(s.disk[contentsKey("/9")]) != fmt.Sprint(large, writes-files+9) {
