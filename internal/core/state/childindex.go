@@ -14,6 +14,7 @@ import (
 
 	"github.com/tallowmere/bastion/internal/listing"
 	"github.com/tallowmere/bastion/internal/name"
+	"github.com/tallowmere/bastion/internal/prefetch"
 )
 
 // A leaf is a run in the index. It is never empty.
@@ -162,7 +163,10 @@ func (x *childIndex) leave(e childEdit) {
 
 func (x *childIndex) settle() {
 	x.trail.catchUp(func() {
-		for _, e := range x.unmade {
+		for i, e := range x.unmade {
+			if i%prefetchedEdits == 0 && len(x.unmade) > 1 {
+				x.prefetchLeaves(prefetch.FirstPart(x.unmade[i:], prefetchedEdits))
+			}
 			switch had := x.change(e); {
 			case e.seal != e.computeSeal(): // mutant:S5-unmade
 				x.corruption.report("a change to the listing is altered at %q", e.path)
@@ -174,6 +178,24 @@ func (x *childIndex) settle() {
 		}
 		x.unmade = emptied(x.unmade)
 	})
+}
+
+const prefetchedEdits = 16
+
+// prefetchLeaves asks for those that some edits will change. The tree's own misses still come one by one.
+func (x *childIndex) prefetchLeaves(edits []childEdit) {
+	leaves, sought := make([]*leaf, 0, prefetchedEdits), new(leaf)
+	for _, e := range edits {
+		sought.key = childAt(e.path)
+		x.leaves.DescendLessOrEqual(refTo(sought), func(r leafRef) bool {
+			leaves = append(leaves, r.leaf)
+			prefetch.Object(r.leaf)
+			return false
+		})
+	}
+	for _, l := range leaves {
+		prefetch.String(l.run.data)
+	}
 }
 
 // change makes an edit, and reports whether the child was there.

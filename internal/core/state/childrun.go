@@ -101,11 +101,15 @@ func appendChild(data []byte, previous, path string, kind childKind) []byte {
 	if len(path) > name.MaxPath {
 		return append(appendChildHeader(data, unshared+len(path)>>lengthBits, len(path)&lengthMask, kind), path...)
 	}
-	shared := 0
-	for shared < min(len(previous), len(path)) && previous[shared] == path[shared] {
-		shared++
-	}
+	shared := sharedLen(previous, path)
 	return append(appendChildHeader(data, shared, len(path)-shared, kind), path[shared:]...)
+}
+
+func sharedLen(a, b string) (n int) {
+	for n < min(len(a), len(b)) && a[n] == b[n] {
+		n++
+	}
+	return n
 }
 
 func appendChildHeader(data []byte, shared, left int, kind childKind) []byte {
@@ -159,29 +163,24 @@ func (r childRun) split() (left, right childRun) {
 
 // with returns the run with an edit made. It reports whether the child was there.
 func (r childRun) with(e childEdit) (changed childRun, had bool) {
-	path := e.path
-	c, previous := childCursor{rest: r.data}, childCursor{rest: r.data}
-	place := childAt(path)
-	more := c.next()
-	for ; more && c.key().isBefore(place); more = c.next() {
-		previous.next()
-	}
+	c := childCursor{rest: r.data}
+	headLen, shared, more := c.seek(e.path)
 	changed.count = r.count
-	if had = more && c.path() == path; had {
+	if had = more && c.path() == e.path; had {
 		changed.count--
 		more = c.next()
 	}
-	middle, before := make([]byte, 0, 256), previous.path()
+	middle, before := make([]byte, 0, 256), e.path[:shared] // as good as the path before, for the paths that follow
 	if !e.isGone {
 		changed.count++
-		middle = appendChild(middle, before, path, e.kind)
-		before = path
+		middle = appendChild(middle, before, e.path, e.kind)
+		before = e.path
 	}
 	if more {
 		middle = appendChild(middle, before, c.path(), c.kind)
 	}
 	var data strings.Builder // unlike +, it never returns a part of the old run, which would keep all of that
-	head := r.data[:len(r.data)-len(previous.rest)]
+	head := r.data[:headLen]
 	data.Grow(len(head) + len(middle) + len(c.rest))
 	data.WriteString(head)
 	data.Write(middle)
@@ -196,6 +195,7 @@ type childCursor struct {
 	kind    childKind
 	pathLen int
 	baseAt  int
+	kept    int    // of the last path, or 0 if that was in another directory
 	long    string // the path, if the buffer has only its start
 	buffer  [name.MaxPath]byte
 }
@@ -209,12 +209,30 @@ func (c *childCursor) next() bool {
 	if c.pathLen = shared + len(suffix); c.pathLen > len(c.buffer) {
 		c.long = suffix
 	}
+	c.kept = shared
 	if shared < c.baseAt || strings.IndexByte(suffix, '/') >= 0 { // it is in another directory
 		c.baseAt = childAt(c.path()).baseAt()
+		c.kept = 0
 	}
 	c.kind = kind
 	c.rest = rest
 	return true
+}
+
+// seek goes to the first child that is not before a path, and reports whether there is one. It
+// returns how many bytes it has passed over, and how much of the path the last of those children shares.
+func (c *childCursor) seek(path string) (passed, shared int, more bool) {
+	place, size := childAt(path), len(c.rest)
+	for ; c.next(); passed = size - len(c.rest) {
+		if c.kept > shared {
+			continue // it differs from the path just as its sibling did
+		}
+		if !c.key().isBefore(place) {
+			return passed, shared, true
+		}
+		shared = c.kept + sharedLen(c.path()[c.kept:], path[c.kept:])
+	}
+	return passed, shared, false
 }
 
 func (c *childCursor) key() childKey { return childKey{c.path(), uint16(c.pathLen - c.baseAt)} }

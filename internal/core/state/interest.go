@@ -153,7 +153,10 @@ func (it *InterestTable) removeSession(sess *Session) {
 	if len(sess.interests) > 0 {
 		it.logEvent(sess, &topic{name: allNames}, 0)
 	}
-	for i := len(sess.interests) - 1; i >= 0; i-- {
+	for i, dropped := len(sess.interests)-1, 0; i >= 0; i, dropped = i-1, dropped+1 {
+		if dropped%fewItems == 0 {
+			it.prefetchDrops(sess.interests[max(i+1-fewItems, 0):])
+		}
 		it.drop(sess, i)
 	}
 }

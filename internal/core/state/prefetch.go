@@ -150,13 +150,17 @@ func (x *hashIndex) prefetchBucket(hash uint32) {
 // prefetchNames asks for all that is needed to find names, or that they are absent. It appends their hashes.
 func (x *hashIndex) prefetchNames(hashes []uint32, names []string) []uint32 {
 	for _, of := range names {
-		hash := x.hashName(of)
-		hashes = append(hashes, hash)
-		x.prefetchBucket(hash)
-		s := x.shard(hash)
-		prefetch.Object(&s.parity[s.home(hash)/groupBuckets])
+		hashes = append(hashes, x.prefetchName(of))
 	}
 	return hashes
+}
+
+func (x *hashIndex) prefetchName(of string) (hash uint32) {
+	hash = x.hashName(of)
+	x.prefetchBucket(hash)
+	s := x.shard(hash)
+	prefetch.Object(&s.parity[s.home(hash)/groupBuckets])
+	return hash
 }
 
 // prefetchItems appends the items that are likely to have some hashes, or nils.

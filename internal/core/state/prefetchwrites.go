@@ -24,7 +24,7 @@ type WritePrefetcher struct {
 	linked  []string // the paths of nodes that are likely to come or go
 	cachers []int32
 	ending  []*Session
-	dropped []*topic       // by the sessions that end
+	dropped []*topic       // by the interests that are lost
 	drops   map[*topic]int // how often each of those is, in the entry so far
 }
 
@@ -254,7 +254,7 @@ func (p *WritePrefetcher) addParents(s *View, paths []string) {
 	}
 }
 
-// forEnds asks for the interests and the files of sessions that end.
+// forEnds asks for the lists and the files of sessions that end. What their interests lead to would be gone again before it was used.
 func (p *WritePrefetcher) forEnds(s *View, ending []*Session) {
 	for _, sess := range ending {
 		prefetch.Slice(few(sess.interests))
@@ -263,14 +263,8 @@ func (p *WritePrefetcher) forEnds(s *View, ending []*Session) {
 	}
 	for _, sess := range ending {
 		p.paths = append(p.paths, few(sess.ephemerals.few)...)
-		for _, in := range few(sess.interests) {
-			t := s.Interests.topics.inSlot(in.topic)
-			p.dropped = append(p.dropped, t)
-			prefetch.Object(t)
-		}
 	}
 	prefetchStrings(p.paths)
-	p.forDrops(s)
 	p.addParents(s, p.paths)
 	p.find(s)
 }
@@ -296,15 +290,49 @@ func (p *WritePrefetcher) forDrops(s *View) {
 	p.names = emptied(p.names)
 	p.dropped = emptied(p.dropped)
 	s.Sessions.prefetchSlots(p.cachers)
-	for _, slot := range p.cachers {
-		if sess := s.Sessions.inSlot(slot); sess != nil {
+	s.Sessions.prefetchInterests(p.cachers)
+}
+
+// prefetchDrops is forDrops for up to fewItems interests of one session, which are about to be dropped.
+func (it *InterestTable) prefetchDrops(interests []interest) {
+	for _, in := range interests {
+		prefetch.Object(it.topics.inSlot(in.topic))
+	}
+	lasts := make([]*int32, 0, fewItems)
+	for _, in := range interests {
+		if t := it.topics.inSlot(in.topic); t != nil && isIn(t.sessions, in.place()) {
+			lasts = append(lasts, &t.sessions[len(t.sessions)-1])
+			prefetch.Object(lasts[len(lasts)-1])
+			prefetch.Object(&t.sessions[in.place()])
+			if len(t.sessions) == 1 {
+				prefetch.String(t.name)
+			}
+		}
+	}
+	slots := make([]int32, 0, fewItems)
+	for _, last := range lasts {
+		slots = append(slots, *last)
+	}
+	it.sessions.prefetchSlots(slots)
+	for _, in := range interests {
+		if t := it.topics.inSlot(in.topic); t != nil && len(t.sessions) == 1 {
+			it.topics.byName.prefetchName(t.name)
+		}
+	}
+	it.sessions.prefetchInterests(slots)
+}
+
+// prefetchInterests follows prefetchSlots.
+func (st *SessionTable) prefetchInterests(slots []int32) {
+	for _, slot := range slots {
+		if sess := st.inSlot(slot); sess != nil {
 			prefetch.Object(&sess.interests)
 			prefetch.Object(&sess.positions)
 		}
 	}
-	for _, slot := range p.cachers {
-		if sess := s.Sessions.inSlot(slot); sess != nil {
-			prefetch.Slice(few(sess.interests))
+	for _, slot := range slots {
+		if sess := st.inSlot(slot); sess != nil {
+			prefetch.Slice(sess.interests[:min(len(sess.interests), 2*fewItems)])
 		}
 	}
 }

@@ -8,9 +8,11 @@ package state
 // version of a listing shows that no change is altered and none is missing (S5).
 
 import (
+	"hash/maphash"
 	"slices"
 	"strings"
 
+	"github.com/tallowmere/bastion/internal/core/flat"
 	"github.com/tallowmere/bastion/internal/listing"
 	"github.com/tallowmere/bastion/internal/name"
 )
@@ -34,6 +36,7 @@ type recentChange struct {
 	previous        changeRef // in the same directory
 	before, after   byte      // the flags of its listing.Entry
 	firstSeal       seal      // from when it is planned until it is added
+	dir             dirID     // set as it is added
 }
 
 // A changeRef names a change by its number, and has its seal. The zero changeRef names none.
@@ -52,12 +55,25 @@ func (c *recentChange) split() (dir, base string) {
 	return c.path[:max(at, 1)], c.path[at+1:]
 }
 
+// A dirID is the seeded hash of a directory's path, by which it is found with no visit to a path in cold memory.
+type dirID uint64
+
+var dirSeed = maphash.MakeSeed()
+
+func dirIDOf(dir string) dirID { return dirID(maphash.String(dirSeed, dir)) }
+
+// A latestChange is a directory's.
+type latestChange struct {
+	changeRef
+	revision uint64
+}
+
 // recentChanges is a queue of changes in order of revision. The zero recentChanges is empty.
 type recentChanges struct {
 	blocks         []*[recentBlock]recentChange
 	dropped, added uint64 // it has the numbers after the first, through the second
 	bytes          int
-	latest         map[string]changeRef // by directory; each key is part of that change's path
+	latest         flat.Map[dirID, latestChange]
 
 	trail   trail
 	unadded []recentChange
@@ -115,9 +131,7 @@ func (q *recentChanges) settle(found *corruption) {
 				found.report("a recent change to %q is altered", c.path)
 				continue
 			}
-			if dir, base := c.split(); base != "" || !q.reaches(dir, c.revision) {
-				q.add(c)
-			}
+			q.add(c)
 		}
 		q.unadded = emptied(q.unadded)
 	})
@@ -131,28 +145,26 @@ func (n *node) entryFlags() byte {
 	return listing.Entry{Dir: n.isListedAsDir(), Ephemeral: n.owner != 0}.Flags()
 }
 
-// reaches reports whether a directory's latest change is of the given revision.
-func (q *recentChanges) reaches(dir string, revision uint64) bool {
-	last := q.latest[dir]
-	return last.number != 0 && q.at(last.number).revision == revision
-}
-
+// add passes over a move of a directory's version that another change has shown already.
 func (q *recentChanges) add(c recentChange) {
-	c.path = strings.Clone(c.path) // it may be part of a far longer one
-	dir, _ := c.split()
-	c.previous = q.latest[dir]
-	if q.reaches(dir, c.revision) { // mutant:changes-add
-		c.since = c.revision
+	dir, base := c.split()
+	c.dir = dirIDOf(dir)
+	last := q.latest.Get(c.dir)
+	isShown := last.number != 0 && last.revision == c.revision
+	if isShown && base == "" {
+		return
 	}
-	if q.latest == nil {
-		q.latest = map[string]changeRef{}
+	c.path = strings.Clone(c.path) // it may be part of a far longer one
+	c.previous = last.changeRef
+	if isShown { // mutant:changes-add
+		c.since = c.revision
 	}
 	if q.added%recentBlock == 0 {
 		q.blocks = append(q.blocks, new([recentBlock]recentChange))
 	}
 	q.added++
 	*q.at(q.added) = c
-	q.latest[dir] = changeRef{q.added, c.computeSeal(q.added)}
+	q.latest.Set(c.dir, latestChange{changeRef{q.added, c.computeSeal(q.added)}, c.revision})
 	q.bytes += len(c.path) + recentOverhead
 	for q.bytes > recentBytes {
 		q.dropOldest()
@@ -163,8 +175,8 @@ func (q *recentChanges) dropOldest() {
 	oldest := q.at(q.dropped + 1)
 	q.dropped++
 	q.bytes -= len(oldest.path) + recentOverhead
-	if dir, _ := oldest.split(); q.latest[dir].number == q.dropped {
-		delete(q.latest, dir)
+	if q.latest.Get(oldest.dir).number == q.dropped {
+		q.latest.Delete(oldest.dir)
 	}
 	if q.dropped%recentBlock == 0 {
 		q.blocks[0] = nil
@@ -183,7 +195,7 @@ type childChange struct {
 // present one. It reports how many changes it looked at, and whether the record has them all and all came after a revision.
 func (q *recentChanges) between(dir string, from, present, after uint64, found *corruption) (changes []childChange, walked int, ok bool) {
 	q.settle(found) // mutant:changes-settle
-	ref, version := q.latest[dir], present
+	ref, version := q.latest.Get(dirIDOf(dir)).changeRef, present
 	for ; version > from; walked++ {
 		if ref.number <= q.dropped || ref.number > q.added || walked == maxWalkedChanges {
 			return nil, walked, false

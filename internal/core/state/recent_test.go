@@ -101,7 +101,7 @@ func TestChangesAreGivenOnlyFromAVersionThatTheRecordReaches(t *testing.T) {
 			for i := range recentBytes / 4096 {
 				c.recent.add(recentChange{path: fmt.Sprintf("/%04096d/f", i), revision: 1})
 			}
-			if len(c.recent.latest) > recentBytes/4096 || len(c.recent.blocks) > recentBytes/4096/recentBlock+1 {
+			if c.recent.latest.Len() > recentBytes/4096 || len(c.recent.blocks) > recentBytes/4096/recentBlock+1 {
 				t.Error("the record has outgrown its bound")
 			}
 		},
