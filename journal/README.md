@@ -268,6 +268,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [bulk-memory](bulk-memory.md) | a bound on what is unsaved, garbage that follows a collection's cost, and pages that Go did not count |
 | [disk-stalls](disk-stalls.md) | removals, restarts and backups that held up the log's syncs |
 | [store-cpu](store-cpu.md) | larger writes, a batch that is used again, and the store's roofline |
+| [follower-cpu](follower-cpu.md) | saves once a second, a block cache that memtables had emptied, and reads in key order |
 | [change-cost](change-cost.md) | what a change costs the coordinator, the gap between entries, and the replicas' memory |
 | [failure-detection](failure-detection.md), [cache-lease](cache-lease.md) | two timeouts, each tried several ways |
 | [interest](interest.md), [events](events.md), [contents](contents.md) | three designs, each built both ways |
