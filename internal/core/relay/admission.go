@@ -117,7 +117,8 @@ func (a admission) admit(now clock.Instant, c *client, request *pb.Request, size
 
 // joinBacklog returns zero, unless a call must be shed.
 func (a admission) joinBacklog(now clock.Instant, c *client, k *call) (retryAfter time.Duration) {
-	if !k.MayShed || c.isInBacklog {
+	// Large changes are read from their connections at a pace, so their queue here grows though their callers are no more.
+	if !k.MayShed || c.isInBacklog || k.class() == classLargeChange {
 		return 0
 	}
 	b := a.backlogs[c.principal.GetName()]

@@ -138,3 +138,20 @@ func TestAFleetsGrowingQueueIsShedOnlyIfItsCallersAllow(t *testing.T) {
 		}
 	}
 }
+
+func TestAFixedNumberOfLargeWritersIsNotShedForBeingReadSlowly(t *testing.T) {
+	const writers, step = 200, 20 * time.Millisecond
+	w := newRecorder(writers)
+	w.announce("r1", 1)
+	for id := range ClientID(writers) {
+		write := writeOf(1, make([]byte, largeChange))
+		write.MayShed = true
+		w.FromClient(clock.Instant(time.Duration(id)*step), id, &pb.ClientFrame{Requests: []*pb.Request{write}})
+		if id%4 == 0 {
+			w.answer(id/4, 1, &pb.Reply{})
+		}
+	}
+	if len(w.refused) > 0 {
+		t.Errorf("%d were refused", len(w.refused))
+	}
+}

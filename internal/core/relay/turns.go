@@ -153,16 +153,12 @@ func (u *uplink) credit(now clock.Instant, d *pb.Downlink) {
 	if d.Taken > 0 {
 		u.creditAt = now
 	}
-	waited, target := time.Duration(d.WaitedMicros)*time.Microsecond, pb.QueueTarget
-	if u.shared(now) {
-		target = sharedTarget
-	}
+	waited := time.Duration(d.WaitedMicros) * time.Microsecond
 	if d.Bulk {
-		u.reads.taken(now, int(d.Taken), waited, target)
-		u.reads.earned = 0 // what a read costs is in its answer, of which the master's wait says nothing
+		u.reads.taken(now, int(d.Taken), waited)
 	} else {
 		age := u.priority.age(now)
-		u.large.noteTaken(now, age, u.priority.taken(now, int(d.Taken), waited, target).largeBytes)
+		u.large.noteTaken(now, age, u.priority.taken(now, int(d.Taken), waited).largeBytes)
 	}
 	if d.Shared {
 		u.sharedUntil = now.Add(callingFor)
@@ -181,13 +177,16 @@ func (u *uplink) queueCall(now clock.Instant, c *client, k *call) {
 	u.noteCaller(now, c)
 	class := k.class()
 	c.unsent.push(class, k)
-	switch {
-	case len(c.unsent.calls[class]) > 1:
-	case class >= classCacheFill:
-		u.reads.push(turn{c, class})
-	default:
-		u.priority.push(turn{c, class})
+	if len(c.unsent.calls[class]) == 1 {
+		u.queueOf(class).push(turn{c, class})
 	}
+}
+
+func (u *uplink) queueOf(class class) *callQueue {
+	if class >= classCacheFill {
+		return &u.reads
+	}
+	return &u.priority
 }
 
 // pause keeps back the calls that must wait, until the next call. HoldsReads may be nil.

@@ -7,7 +7,7 @@ package relay
 // The window counts calls and not batches, so a master with time to spare makes nobody wait for credit, however far off it is.
 //
 // Turns are not enough for a principal that makes one call at a time. It also waits behind all that another has already sent.
-// So while several principals are calling the target is far shorter, and each is assured only of a modest rate.
+// Much of that wait is in the log, of which credit says little. So while several principals are calling, each also keeps to a modest rate.
 
 import (
 	"time"
@@ -31,13 +31,13 @@ const (
 	// An Open is small, but costs the master as much as a write of this size.
 	openWork = 1 << 10
 
-	// sharedTarget takes the place of pb.QueueTarget while several principals are calling.
-	sharedTarget = pb.QueueTarget / 10
-	// Each of them may then have turnBytes out, and assuredPerSecond for as long as credit takes.
-	// Of that time only maxAssuredWait more than the network's counts, or a slower master would be sent more.
-	turnBytes        = 2 << 10
-	assuredPerSecond = 2 << 20
-	maxAssuredWait   = 2 * pb.QueueTarget
+	// While several principals are calling, each may have turnBytes out, and sharedPerSecond for as long as credit takes.
+	// Of that time only maxSharedWait more than the network's counts, or a slower master would be sent more.
+	turnBytes       = 2 << 10
+	sharedPerSecond = 2 << 20
+	maxSharedWait   = 2 * pb.QueueTarget
+	// One that finds another's larger window out waits no longer than this for a turn.
+	maxTurnWait = pb.QueueTarget / 10
 
 	// Each batch costs both ends a system call. So once fullBatches are out, those that are not full
 	// go this many to a round trip, and wait for credit only if it is so late that twice as many are out.
@@ -93,7 +93,7 @@ type creditWindow struct {
 	out     load        // of those, and of the one that is being made
 
 	closedBy int // bytes of work less than maxWindowBytes for which the master has time
-	earned   int // the part of that which may be used beside other principals: twice what was lately out
+	heldUp   int // what a failover has left, which goes at once whoever is calling, less what has been taken since
 
 	quickest time.Duration // that any batch has been out; zero until one has been taken
 	isFull   bool          // the latest batch left no room, and no credit has come since
@@ -111,15 +111,14 @@ type demand struct {
 // limit returns how much may be out, at most one call over.
 func (w *creditWindow) limit(now clock.Instant, d demand) load {
 	limit := load{calls: min(max(cellCalls/max(d.proxies, 1), minWindowCalls), fullBatches*maxBatchCalls), bytes: maxWindowBytes}
-	size := maxWindowBytes - w.closedBy
+	limit.work = minWindowBytes + maxWindowBytes - w.closedBy
 	if !d.isShared {
-		limit.work = minWindowBytes + size
 		return limit
 	}
-	assuredFor := min(w.age(now), maxAssuredWait+max(w.quickest, d.pingDelay))
-	limit.work = d.principals*(turnBytes+int(assuredFor*assuredPerSecond/time.Second)) + min(size, w.earned)
-	if n := len(w.batches); n > 0 && n < fullBatches && now.Sub(w.batches[n-1].at) >= sharedTarget {
-		limit.work = max(limit.work, w.out.work+d.principals*turnBytes) // so that one which has just come need not wait for another's credit
+	wait := min(w.age(now), maxSharedWait+max(w.quickest, d.pingDelay))
+	limit.work = min(limit.work, w.heldUp+d.principals*(turnBytes+int(wait*sharedPerSecond/time.Second)))
+	if n := len(w.batches); n > 0 && n < fullBatches && now.Sub(w.batches[n-1].at) >= maxTurnWait {
+		limit.work = max(limit.work, w.out.work+d.principals*turnBytes)
 	}
 	return limit
 }
@@ -144,7 +143,7 @@ func (w *creditWindow) isOpen(now clock.Instant, d demand) bool {
 }
 
 // taken takes the master's credit for some batches, of which the last waited so long there, or zero if it does not say. It returns their load.
-func (w *creditWindow) taken(now clock.Instant, batches int, waited, target time.Duration) (credited load) {
+func (w *creditWindow) taken(now clock.Instant, batches int, waited time.Duration) (credited load) {
 	batches = min(batches, len(w.batches))
 	if batches == 0 {
 		return credited
@@ -157,10 +156,11 @@ func (w *creditWindow) taken(now clock.Instant, batches int, waited, target time
 		w.quickest = trip
 	}
 	if waited > 0 {
-		w.resize(credited.work, growth(trip-waited+target, trip))
+		w.resize(credited.work, growth(trip-waited+pb.QueueTarget, trip))
 	}
 	w.batches = w.batches[:copy(w.batches, w.batches[batches:])]
 	w.out.add(credited, -1)
+	w.heldUp = max(w.heldUp-credited.work, 0)
 	w.isFull = false
 	return credited
 }
@@ -177,7 +177,6 @@ func (w *creditWindow) resize(work int, growth float64) {
 	}
 	size += int(float64(work)*growth) + turnBytes*work/w.out.work
 	w.closedBy = maxWindowBytes - min(max(size, 0), maxWindowBytes)
-	w.earned = 2 * w.out.work
 }
 
 // isStuck reports whether the master has yet to take a batch that was sent long ago.
