@@ -11,9 +11,12 @@ import (
 )
 
 // An item is a sequential file. While it is taken there is an ephemeral file beside it, which sorts next.
+// Consumers that contend each have a turn, an ephemeral sequential file: the nth turn claims the nth free item.
+// A claim deletes its turn in the same change, so every listing pairs the others as before.
 const (
 	itemPrefix  = "item-"
 	takenSuffix = "+taken" // the cell knows it too, and needs no room in a quota for such a file
+	turnPrefix  = "turn-"
 )
 
 // A Queue gives each item to one consumer at a time, oldest first. An item stays
@@ -43,14 +46,12 @@ func (q Queue) Put(ctx context.Context, data []byte) (path string, err error) {
 	return q.Client.CreateSequential(ctx, q.Dir+"/"+itemPrefix, data, bastion.Parents())
 }
 
-// Take waits for the oldest item that nobody has. If it fails, it leaves none taken.
+// Take waits for the oldest item that nobody has, or has a turn for. If it fails, it leaves none taken.
 // A backlog that fills its principal's quota of files can still be taken. If a quota does refuse it, it tries again for 30 s.
 func (q Queue) Take(ctx context.Context) (item *Item, err error) {
 	err = recipe.RetryOverQuota(ctx, func() error {
 		return await(ctx, q.Client, q.Dir, func(listing bastion.Listing) (done bool, err error) {
-			if name, ok := firstFree(listing); ok {
-				item, err = q.claim(ctx, q.Dir+"/"+name)
-			}
+			item, err = q.claimAny(ctx, listing)
 			return item != nil, err
 		})
 	})
@@ -63,31 +64,88 @@ func (q Queue) Take(ctx context.Context) (item *Item, err error) {
 	return item, nil
 }
 
-func firstFree(listing bastion.Listing) (name string, ok bool) {
-	for e := range listing.From(itemPrefix) {
+// claimAny returns nil once no item is free. A turn only spares collisions, so it does without one that a quota refuses.
+func (q Queue) claimAny(ctx context.Context, listing bastion.Listing) (item *Item, err error) {
+	var turn *Hold
+	defer func() {
+		if turn != nil && item == nil {
+			_ = turn.Release(ctx) // which goes on
+		}
+	}()
+	for hasLost, hasAsked := false, false; ; {
+		ahead, isListed := q.turnsBefore(listing, turn)
+		if !isListed {
+			turn = nil
+		}
+		free := firstFree(listing, ahead+2)
 		switch {
-		case e.Name == name+takenSuffix:
-			name = ""
-		case name != "" || !strings.HasPrefix(e.Name, itemPrefix):
-			return name, name != ""
-		case !e.Ephemeral && !e.Dir:
-			name = e.Name
+		case len(free) == 0:
+			return nil, nil
+		case !hasAsked && (hasLost || ahead > 0) && len(free) > max(ahead, 1):
+			hasAsked = true
+			if turn, err = newHold(ctx, q.Client, "", bastion.OpCreateSequential(q.Dir+"/"+turnPrefix, nil, bastion.Ephemeral())); errors.Is(err, bastion.ErrLimit) {
+				err = nil
+			}
+		case turn != nil && ahead < len(free):
+			item, err = q.claim(ctx, free[ahead], turn)
+		default: // even if a turn is for it, since its consumer may be dead
+			item, err = q.claim(ctx, free[0], turn)
+			hasLost = true
+		}
+		if item != nil || err != nil {
+			return item, err
+		}
+		if listing, err = list(ctx, q.Client, q.Dir); err != nil {
+			return nil, err
 		}
 	}
-	return name, name != ""
 }
 
-// claim returns nil if another was quicker. The listing has then changed.
-func (q Queue) claim(ctx context.Context, path string) (*Item, error) {
+// turnsBefore counts all the turns if the given one is nil, or has been deleted.
+func (q Queue) turnsBefore(listing bastion.Listing, turn *Hold) (count int, isListed bool) {
+	for e := range listing.From(turnPrefix) {
+		switch {
+		case !strings.HasPrefix(e.Name, turnPrefix):
+			return count, false
+		case turn != nil && turn.path == q.Dir+"/"+e.Name:
+			return count, true
+		case e.Ephemeral:
+			count++
+		}
+	}
+	return count, false
+}
+
+// firstFree returns the names of up to so many of the oldest items that are not taken.
+func firstFree(listing bastion.Listing, most int) (names []string) {
+	for e := range listing.From(itemPrefix) {
+		switch last := len(names) - 1; {
+		case last >= 0 && e.Name == names[last]+takenSuffix:
+			names = names[:last]
+		case len(names) == most || !strings.HasPrefix(e.Name, itemPrefix):
+			return names
+		case !e.Ephemeral && !e.Dir:
+			names = append(names, e.Name)
+		}
+	}
+	return names
+}
+
+// claim uses up the turn, if there is one. It returns nil if another was quicker. The listing has then changed.
+func (q Queue) claim(ctx context.Context, name string, turn *Hold) (*Item, error) {
 	var hold *Hold
+	path := q.Dir + "/" + name
 	f, err := q.Client.Fetch(ctx, path)
 	if err == nil {
-		hold, err = newHold(ctx, q.Client, path+takenSuffix,
-			bastion.OpCheck(path, bastion.IfGeneration(f.Generation)), bastion.OpCreate(path+takenSuffix, nil, bastion.Ephemeral()))
+		steps := []bastion.Op{bastion.OpCheck(path, bastion.IfGeneration(f.Generation)), bastion.OpCreate(path+takenSuffix, nil, bastion.Ephemeral())}
+		if turn != nil {
+			steps = append(steps, bastion.OpDelete(turn.path))
+		}
+		hold, err = newHold(ctx, q.Client, path+takenSuffix, steps...)
 	}
 	switch {
 	case errors.Is(err, bastion.ErrConflict):
-		return q.claim(ctx, path) // it may only have been rewritten
+		return q.claim(ctx, name, turn) // it may only have been rewritten
 	case errors.Is(err, bastion.ErrNotFound), errors.Is(err, bastion.ErrExists):
 		return nil, nil
 	case err != nil:

@@ -4,7 +4,7 @@
 
 **Cause.** `Take` promises the oldest free item. Every consumer sees the same listing, and just what a lone one would, so all claim that item.
 
-**This bug is open.** Two fixes were built in Go, and measured with 64 consumers, in single runs of 2 s.
+Two fixes were first built in Go, and measured with 64 consumers, in single runs of 2 s.
 
 | fix | items a second | claims for each | why it was dropped |
 |---|---|---|---|
@@ -17,4 +17,14 @@ a check with no guard passes for an absent file. Such a guard, or a step that cl
 One design was not built. A consumer could claim a later item, list again, and move its claim down while an older one is free. But others would pass the item that it holds meanwhile.
 If an older one were then released, it would have to pass that one, or free its own after younger ones had been served.
 
-**Test.** `TestKnownIssueConsumersAllClaimTheSameItem` is expected to fail.
+**Fix: turns.** A consumer that loses a claim, or sees others' turns, makes an ephemeral sequential file, which cannot collide. The nth turn claims the nth free item, and deletes itself in the same change.
+So each claim takes one from both lists, and consumers that hold listings of different moments still agree. An item is passed only for a call that is under way, as it was for one that had claimed it and would give up.
+A lone consumer makes no turn, and nobody holds one while the queue is empty. Turns are only hints: once no free item is left for it a consumer claims the oldest, so a dead one's turn keeps nobody idle, and those of `1c4515cb` can share the queue.
+We chose this over a step that claims the oldest item, which would have needed the old way beside it until the cell's version rose. It costs a third write for each item.
+
+| items a second, one run of `BenchmarkConsumers` on a machine with a load average of 150 | 1 consumer | 16 | 64 |
+|---|---|---|---|
+| before | 93 | 120 | 102 |
+| turns | 99 | 513 | 1,441 |
+
+**Test.** `TestConsumersSeldomClaimTheSameItem`: 80 items took 473 claims before.

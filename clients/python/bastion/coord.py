@@ -6,6 +6,7 @@ session: after Expired, make another with the client that Client.recover returns
 """
 
 import contextlib
+import itertools
 import re
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
@@ -24,6 +25,7 @@ __all__ = ["Barrier", "Counter", "Hold", "Item", "Queue", "Semaphore"]
 
 _ITEM = "item-"
 _TAKEN = "+taken"
+_TURN = "turn-"
 _PERMIT = "permit-of-"
 _TICKET = "+"
 _MAX_COUNTER_BYTES = 256
@@ -147,6 +149,12 @@ class Item(Hold):
                 self._start_release()
 
 
+class _Turn(Hold):
+    """A place among a queue's consumers that contend: the nth claims the nth free item."""
+
+    _keeps_others_out = False
+
+
 @dataclass(frozen=True)
 class Queue:
     """Gives each item to one consumer at a time, oldest first. If that one's session ends before it is done, another gets it."""
@@ -162,7 +170,7 @@ class Queue:
         return self.client.create_sequential(f"{self.path}/{_ITEM}", data, parents=True, timeout=timeout)
 
     def take(self, *, timeout: float | None = None) -> Item:
-        """Wait for the oldest item that nobody has, or raise Unavailable after the timeout. If this raises, it leaves none taken.
+        """Wait for the oldest item that nobody has or has a turn for, or raise Unavailable after the timeout. If this raises, it leaves none taken.
 
         With a timeout of 0 it takes an item only if one is free now, and waits up to 10 s for the cell's answers.
         A backlog that fills its principal's quota of files can still be taken. If a quota does refuse it, it tries again for up to 30 s.
@@ -172,7 +180,7 @@ class Queue:
         def attempt() -> Item:
             if timeout == 0:
                 return self._poll(deadline)
-            return await_children(self.client, self.path, deadline, lambda entries: self._claim_first(entries, deadline))
+            return await_children(self.client, self.path, deadline, lambda entries: self._claim_any(entries, deadline))
 
         return retry_over_quota(attempt, deadline)
 
@@ -181,23 +189,53 @@ class Queue:
             entries = children(self.client, self.path, deadline)
             if not any(_free_items(entries)):
                 raise errors.Unavailable(f"no item of {self.path} is free")
-            return self._claim_first(entries, deadline)
+            return self._claim_any(entries, deadline)
 
         while True:
             if item := out_of_jeopardy(self.client, deadline, attempt):
                 return item
 
-    def _claim_first(self, entries: tuple[Entry, ...], deadline: int) -> Item | None:
-        name = next(_free_items(entries), None)
-        if name is None:
+    def _claim_any(self, entries: tuple[Entry, ...], deadline: int) -> Item | None:
+        """Return None once no item is free. A turn only spares collisions, so do without one that a quota refuses."""
+        turn: _Turn | None = None
+        has_lost = has_asked = False
+        try:
+            while True:
+                turns = [f"{self.path}/{entry.name}" for entry in entries if entry.ephemeral and entry.name.startswith(_TURN)]
+                own = turn._file()[0] if turn and turn._file()[0] in turns else None
+                ahead = turns.index(own) if own else len(turns)
+                free = list(itertools.islice(_free_items(entries), ahead + 2))
+                if not free:
+                    return None
+                if not has_asked and (has_lost or ahead) and len(free) > max(ahead, 1):
+                    turn, has_asked = self._join_turns(deadline), True
+                elif item := self._claim(free[ahead if own and ahead < len(free) else 0], own, deadline):  # the first turn's consumer may be dead
+                    turn = None
+                    return item
+                else:
+                    has_lost = True
+                entries = children(self.client, self.path, deadline)
+        finally:
+            if turn:
+                turn._start_release()
+
+    def _join_turns(self, deadline: int) -> _Turn | None:
+        turn = _Turn(self.client)
+        try:
+            turn._make(deadline, op.create_sequential(f"{self.path}/{_TURN}", ephemeral=True))
+        except errors.LimitExceeded:
             return None
-        path = f"{self.path}/{name}"
+        return turn
+
+    def _claim(self, name: str, turn: str | None, deadline: int) -> Item | None:
+        """Use up the turn at that path, if there is one."""
+        path, ending = f"{self.path}/{name}", [op.delete(turn)] if turn else []
         try:
             file = self.client.fetch(path, timeout=_clock.remaining(deadline))
             item = Item(self.client, path, file.data, file.stat.generation)
-            item._make(deadline, op.check(path, if_generation=file.stat.generation), op.create(path + _TAKEN, ephemeral=True))
+            item._make(deadline, *ending, op.check(path, if_generation=file.stat.generation), op.create(path + _TAKEN, ephemeral=True))
         except errors.Conflict:
-            return self._claim_first(entries, deadline)  # it may only have been rewritten
+            return self._claim(name, turn, deadline)  # it may only have been rewritten
         except (errors.NotFound, errors.Exists):
             return None  # another was quicker, so the listing has changed
         return item

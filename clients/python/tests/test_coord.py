@@ -49,6 +49,14 @@ class CoordTest(unittest.TestCase):
                 self.assertRaises(bastion.Conflict, second.done)
         self.assertEqual(stays.client.list("/returns").names, [])
 
+    def test_a_take_passes_the_items_that_others_have_turns_for_while_more_are_free(self):
+        other, queue = self.cell.connect(), coord.Queue(self.cell.connect(), "/turns")
+        for data in "abcd":
+            queue.put(data)
+        turns = [other.create_sequential("/turns/turn-", ephemeral=True) for _ in range(2)]
+        self.assertEqual([queue.take(timeout=0).data for _ in range(4)], [b"c", b"d", b"a", b"b"])
+        self.assertEqual(["/turns/" + name for name in other.list("/turns").names if "turn" in name], turns)
+
     def test_done_puts_back_an_item_that_was_rewritten(self):
         queue = coord.Queue(self.cell.connect(), "/rewritten")
         path = queue.put("a")
