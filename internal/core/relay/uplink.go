@@ -82,19 +82,22 @@ func (u *uplink) queueKeepAlive(c *client) {
 
 // takeKeepAlives returns a batch for the untracked sessions, and one for the tracked.
 func (u *uplink) takeKeepAlives(proxyID uint64) (untracked, tracked *pb.Uplink) {
-	for _, c := range u.keepAlives {
+	for i, c := range u.keepAlives {
 		c.unsent.keepAlive = false
 		batch := &untracked
 		if c.cache.tracked {
 			batch = &tracked
 		}
 		if *batch == nil {
-			*batch = &pb.Uplink{Epoch: u.epoch, ProxyId: proxyID, Tracked: c.cache.tracked, KeepAlives: &pb.KeepAlives{}}
+			most := len(u.keepAlives) - i
+			ka := &pb.KeepAlives{Sessions: make([]uint64, 0, most), Stamps: make([]int64, 0, most)}
+			*batch = &pb.Uplink{Epoch: u.epoch, ProxyId: proxyID, Tracked: c.cache.tracked, KeepAlives: ka}
 		}
 		ka := (*batch).KeepAlives
 		ka.Sessions, ka.Stamps = append(ka.Sessions, c.token), append(ka.Stamps, c.stamp)
 	}
-	u.keepAlives = nil
+	clear(u.keepAlives)
+	u.keepAlives = u.keepAlives[:0]
 	return untracked, tracked
 }
 

@@ -83,8 +83,9 @@ const (
 // numbers calls, packs them into frames, matches replies to them, and sends them
 // again after a refusal or on a new connection. It knows nothing of what they are for.
 type callTable struct {
-	lease *lease // only read
-	rand  *rand.Rand
+	lease    *lease // only read
+	rand     *rand.Rand
+	newFrame func() *pb.ClientFrame
 
 	lastID      uint64
 	inFlight    callIndex
@@ -110,6 +111,7 @@ func newCallTable(l *lease, r *rand.Rand) callTable {
 	return callTable{
 		lease:     l,
 		rand:      r,
+		newFrame:  newFrame,
 		reads:     window{limit: maxReads},
 		polls:     window{limit: maxReads / 2},
 		longPolls: window{limit: maxReads / 2},
@@ -221,7 +223,7 @@ func (t *callTable) flush(f *pb.ClientFrame, send func(f *pb.ClientFrame, urgent
 			f, urgent, size = nil, false, 0
 		}
 		if f == nil {
-			f = newFrame()
+			f = t.newFrame()
 		}
 		if c.request.Change != nil {
 			c.updateTimes(t.lease.now)

@@ -56,6 +56,8 @@ type Config struct {
 	// HasSpareSocket reports whether the process could open another beside the connection's.
 	// If not, or if it is nil, a session whose renewal is overdue hangs up before it dials.
 	HasSpareSocket func() bool
+	// NewFrame, unless nil, returns an empty frame. The session has no use for one that Flush has handed over.
+	NewFrame func() *pb.ClientFrame
 }
 
 // Stats counts what the cache has done.
@@ -113,6 +115,9 @@ func (s *Session) Init(now clock.Instant, cfg Config) {
 	}
 	s.lease.asked = s.firstAsked[:0]
 	s.calls = newCallTable(&s.lease, cfg.Rand)
+	if cfg.NewFrame != nil {
+		s.calls.newFrame = cfg.NewFrame
+	}
 	s.reader = newReader(&s.lease, &s.calls, newCache(cfg.CacheBytes, cfg.Rand))
 	s.calls.enqueue(&Call{
 		request: &pb.Request{Open: &pb.Open{Nonce: cfg.Rand.Uint64(), Lease: int64(cfg.Lease), Grace: int64(cfg.Grace)}},

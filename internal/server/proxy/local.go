@@ -45,7 +45,11 @@ func (l Locals) Send(id relay.ClientID, f *pb.ClientFrame) { l.p.relay.FromClien
 
 // DeliverAll has the frames for every client given to deliver from now on, which saves a lookup for each. It is for a
 // proxy that has only locals, whose own deliver may then be nil. It is called under the proxy's lock, and must not block.
-func (l Locals) DeliverAll(deliver func(relay.ClientID, *pb.ServerFrame)) { l.p.deliverAll = deliver }
+// It may keep a frame with a renewal only by copying both.
+func (l Locals) DeliverAll(deliver func(relay.ClientID, *pb.ServerFrame)) {
+	l.p.deliverAll = deliver
+	l.p.relay.LendRenewals()
+}
 
 // Handle returns a client's, which is good until Disconnect.
 func (l Locals) Handle(id relay.ClientID) relay.Handle { return l.p.relay.Handle(id) }

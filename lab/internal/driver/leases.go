@@ -49,11 +49,16 @@ func (w *leaseWatch) takeJoining() (joining []watchedLease) {
 // watchLeases notes every session's lease, counts lapses, and replaces the sessions that have expired.
 func (sh *Shard) watchLeases(ctx context.Context) {
 	byTick := map[int][]watchedLease{} // those to look at, once that leaseTick has begun
+	var spare [][]watchedLease         // the memory of past ticks
 	start := history.Now()
 	for next := 0; sleepUntil(ctx, start.Add(time.Duration(next)*leaseTick)); next++ {
 		lookLater := func(l watchedLease) {
 			tick := max(int(l.lookAt.Sub(start)/leaseTick), next) + 1
-			byTick[tick] = append(byTick[tick], l)
+			leases, isBegun := byTick[tick]
+			if !isBegun && len(spare) > 0 {
+				leases, spare = spare[len(spare)-1], spare[:len(spare)-1]
+			}
+			byTick[tick] = append(leases, l)
 		}
 		for due := range slices.Chunk(append(byTick[next], sh.leases.takeJoining()...), prefetch.Batch) {
 			due = passOverRenewed(due, lookLater)
@@ -65,7 +70,11 @@ func (sh *Shard) watchLeases(ctx context.Context) {
 				}
 			}
 		}
-		delete(byTick, next)
+		if past, wasUsed := byTick[next]; wasUsed {
+			clear(past)
+			spare = append(spare, past[:0])
+			delete(byTick, next)
+		}
 	}
 }
 

@@ -56,6 +56,7 @@ func newClient(s *System, terms system.Terms) *client {
 		CacheBytes: cacheBytes, Lease: terms.Lease, Grace: terms.Grace,
 		Rand:   rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Notify: c.notify, Unread: c.mayHaveUnread, HasSpareSocket: func() bool { return true },
+		NewFrame: newFrame,
 	})
 	c.step(func(clock.Instant) {})
 	return c
@@ -117,6 +118,9 @@ func (c *client) take(m message, now clock.Instant) {
 		return
 	}
 	if c.isSilent {
+		if m.toClient.GetRenewal() != nil {
+			m.toClient = new(renewal).copy(m.toClient)
+		}
 		c.unheard = append(c.unheard, m)
 		return
 	}
@@ -147,6 +151,18 @@ func (c *client) sendFrame(f *pb.ClientFrame, _ bool) {
 	} else {
 		c.run.up.put(m)
 	}
+}
+
+// frames has those that the relays have finished with. Half a million a second would otherwise be a tenth of all garbage.
+var frames = sync.Pool{New: func() any { return new(pb.ClientFrame) }}
+
+func newFrame() *pb.ClientFrame { return frames.Get().(*pb.ClientFrame) }
+
+func recycle(f *pb.ClientFrame) {
+	clear(f.Requests)
+	clear(f.Acks)
+	*f = pb.ClientFrame{Requests: f.Requests[:0], Acks: f.Acks[:0]}
+	frames.Put(f)
 }
 
 // forRelay returns a request, or a copy if it is one that the relay may amend. The core keeps its requests, to send them again.

@@ -200,6 +200,7 @@ func (r *run) passUp(locals proxy.Locals, batch []message) {
 		switch l := m.link; {
 		case m.toProxy != nil:
 			locals.SendFrom(l.handle, m.toProxy)
+			recycle(m.toProxy)
 		case m.hello != nil:
 			l.id = locals.Connect(m.hello, somewhere, nil)
 			l.handle = locals.Handle(l.id)

@@ -5,18 +5,36 @@ import (
 	"sync"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/pb"
 )
 
 // A queue takes messages from any goroutine to one. It needs no bound of its own:
 // a session has few calls in flight, and sends a KeepAlive only every second or two.
 type queue struct {
-	mu         sync.Mutex
-	messages   []message
-	since      clock.Instant // when the first of them came
-	takenSince clock.Instant // likewise for the batch that is being worked through, or Never
-	isClosed   bool
-	ready      chan struct{} // has a value if there are messages
+	mu                      sync.Mutex
+	messages                []message
+	renewals, takenRenewals []renewal     // the frames of those that have one, and of the last batch
+	since                   clock.Instant // when the first of them came
+	takenSince              clock.Instant // likewise for the batch that is being worked through, or Never
+	isClosed                bool
+	ready                   chan struct{} // has a value if there are messages
 }
+
+// A renewal is a copy of a frame that the relay has only lent. It lasts until the next batch is taken.
+type renewal struct {
+	frame   pb.ServerFrame
+	renewal pb.Renewal
+}
+
+func (r *renewal) copy(f *pb.ServerFrame) *pb.ServerFrame {
+	assign(&r.frame, f)
+	assign(&r.renewal, f.Renewal)
+	r.frame.Renewal = &r.renewal
+	return &r.frame
+}
+
+// assign copies a message, which is safe since none is ever locked.
+func assign[T any](to, from *T) { *to = *from }
 
 func newQueue() *queue { return &queue{takenSince: clock.Never, ready: make(chan struct{}, 1)} }
 
@@ -30,6 +48,10 @@ func (q *queue) put(m message) bool {
 	if len(q.messages) == 0 {
 		q.since = readClock()
 		q.ready <- struct{}{}
+	}
+	if m.toClient.GetRenewal() != nil {
+		q.renewals = append(q.renewals, renewal{})
+		m.toClient = q.renewals[len(q.renewals)-1].copy(m.toClient)
 	}
 	q.messages = append(q.messages, m)
 	return true
@@ -51,6 +73,7 @@ func (q *queue) take(last []message) (batch []message, since clock.Instant) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	batch, q.messages = q.messages, last[:0]
+	q.renewals, q.takenRenewals = q.takenRenewals[:0], q.renewals
 	q.takenSince = q.since
 	return batch, q.since
 }
