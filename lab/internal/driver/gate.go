@@ -20,13 +20,13 @@ type gate struct {
 	network           system.Dialer
 
 	mu      sync.Mutex
-	shutNow chan struct{} // closed when the gate shuts
+	shutNow chan struct{} // closed when the gate shuts; nil until somebody asks
 	opened  chan struct{} // closed when it opens again; nil while it is open
 	stuck   []*gatedConn  // those with something held back
 }
 
 func newGate(network system.Dialer) *gate {
-	return &gate{network: network, shutNow: make(chan struct{})}
+	return &gate{network: network}
 }
 
 func (g *gate) shut() {
@@ -34,7 +34,7 @@ func (g *gate) shut() {
 	defer g.mu.Unlock()
 	g.opened = make(chan struct{})
 	g.isShut.Store(true)
-	close(g.shutNow)
+	close(g.whenShut())
 }
 
 func (g *gate) open() {
@@ -52,7 +52,7 @@ func (g *gate) open() {
 	}
 	g.isShut.Store(false)
 	close(g.opened)
-	g.shutNow, g.opened, g.stuck = make(chan struct{}), nil, nil
+	g.shutNow, g.opened, g.stuck = nil, nil, nil
 }
 
 // shutting returns a channel that is closed when the gate next shuts, or
@@ -60,6 +60,13 @@ func (g *gate) open() {
 func (g *gate) shutting() <-chan struct{} {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	return g.whenShut()
+}
+
+func (g *gate) whenShut() chan struct{} {
+	if g.shutNow == nil {
+		g.shutNow = make(chan struct{})
+	}
 	return g.shutNow
 }
 

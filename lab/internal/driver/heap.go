@@ -17,9 +17,11 @@ import (
 )
 
 const (
-	// heapPerSession is about twice what one of a region's keeps.
-	heapPerSession = 40 << 10
-	leastHeap      = 512 << 20
+	// One of a region's sessions keeps about liveBytes, and at its usual rates makes garbageBytes in 15 s.
+	liveBytes, garbageBytes = 24 << 10, 14 << 10
+	// Higher rates get more room for garbage, up to what 128 GiB has for a million sessions.
+	mostRate  = 2.5
+	leastHeap = 512 << 20
 	// Sessions that keep more get a heap of leastFactor times what is live.
 	leastFactor   = 1.5
 	heapLookEvery = 50 * time.Millisecond
@@ -35,8 +37,8 @@ type collector struct {
 }
 
 // start turns Go's own collections off, and collects in their place until ctx ends.
-func (c *collector) start(ctx context.Context, sessions int) {
-	c.ceiling = float64(max(sessions*heapPerSession, leastHeap))
+func (c *collector) start(ctx context.Context, sessions int, rate float64) {
+	c.ceiling = max(float64(sessions)*(liveBytes+garbageBytes*min(max(rate, 1), mostRate)), leastHeap)
 	c.next = c.ceiling
 	percent, limit := debug.SetGCPercent(-1), debug.SetMemoryLimit(math.MaxInt64)
 	go func() {
@@ -93,7 +95,7 @@ func readBytes(metric string) float64 {
 var garbage []byte
 
 func makeGarbage(bytes float64) {
-	const piece = 1 << 20
+	const piece = 8 << 10 // one of Go's pages, or it would not fit the gaps
 	for range int(bytes / piece) {
 		garbage = make([]byte, piece)
 		for i := 0; i < piece; i += os.Getpagesize() {

@@ -57,7 +57,7 @@ func NewShard(cfg Config) (*Shard, error) {
 // Open opens the sessions, with their ephemeral files, their watches and full caches.
 func (sh *Shard) Open(ctx context.Context) (err error) {
 	if sh.System.Traits().Packed {
-		sh.collector.start(sh.working, sh.w.Sessions()/sh.Shards)
+		sh.collector.start(sh.working, sh.w.Sessions()/sh.Shards, *sh.w.Rate)
 	}
 	if sh.Shards > 1 && NeedsBoard(sh.w) {
 		if err := sh.grantBoard.connect(ctx, sh.Board, sh.Shard, sh.Shards); err != nil {

@@ -15,8 +15,8 @@ import (
 const (
 	// proxiesPerDriver leaves the sessions of one that fails several to go to, and keeps a driver's heap quick to collect.
 	proxiesPerDriver = 6
-	// callsPerDriver, in a second, take about half of a core beside its KeepAlives.
-	callsPerDriver = 40_000
+	// callsPerDriver, in a second, take about a core with the events that follow from them.
+	callsPerDriver = 20_000
 	// packedConnections is what a real proxy holds, whatever this machine's limit on descriptors.
 	packedConnections = maxDescriptors - maxDescriptors/20
 )
