@@ -42,6 +42,6 @@ func init() {
 		{"V4", "a store is copied while it is in doubt, though this run has not seen it confirmed", catcher{"node", "TestWrongStoreIsNotCopiedWhileItIsInDoubt"},
 			edit("V4-loadedIndex", "s.loadedIndex", "0")},
 		{"P10", "a full log waits for a flush that waits for more entries", catcher{"node", "TestFollowerWithASmallLogCatchesUp"}, skip("P10-save")},
-		{"P10", "a read may lose its contents after every fetch", catcher{"master", "TestReadsWhoseContentsCrowdEachOtherOutAreFetchedAtMostTwice"}, never("P10-Fetched")},
+		{"P10", "a read may lose its contents after every fetch", catcher{"master", "TestReadsWhoseContentsCrowdEachOtherOutAreFetchedOnce"}, never("P10-Fetched")},
 	}...)
 }

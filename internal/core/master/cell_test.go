@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -59,9 +58,9 @@ type cell struct {
 
 	logHeld, stalled       bool
 	storeHeld              bool
-	skipping               bool           // the next master does not see the entries that are applied
-	fetches                []*state.Fetch // read, and not yet reported
-	uplinks, sent          []*pb.Uplink   // on their way; ever
+	skipping               bool            // the next master does not see the entries that are applied
+	fetches                []*master.Fetch // read, and not yet reported
+	uplinks, sent          []*pb.Uplink    // on their way; ever
 	clients                []*client
 	lastConn               relay.ClientID
 	overhear               func(*pb.Downlink) // takes what is sent on links other than the relay's
@@ -146,14 +145,20 @@ func (c *cell) save() {
 
 // runStore reads contents as soon as they are asked for, and reports them unless it is held.
 func (c *cell) runStore() (busy bool) {
-	for _, f := range c.master.NextFetches(math.MaxInt) {
-		f.Found, c.fetches = c.disk[f.Key()], append(c.fetches, f)
+	for _, f := range c.master.TakeFetches() {
+		for _, file := range f.Files {
+			file.SetFound(c.disk[file.Key()])
+		}
+		c.fetches = append(c.fetches, f)
 	}
 	for ; len(c.fetches) > 0 && !c.storeHeld; c.fetches, busy = c.fetches[1:], true {
-		if err := c.state.Contents.Verify(c.fetches[0]); err != nil {
-			c.t.Fatal(err)
+		for _, file := range c.fetches[0].Files {
+			if err := c.state.Contents.Verify(file); err != nil {
+				c.t.Fatal(err)
+			}
 		}
-		c.master.Fetched(c.now, c.fetches[0])
+		c.fetches[0].Deliver()
+		c.master.Collect(c.now)
 	}
 	return busy
 }

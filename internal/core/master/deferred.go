@@ -55,12 +55,13 @@ func (rd *reader) deferChange(since clock.Instant, from link.Caller, sess *state
 
 // isWaiting reports whether BeginTurn has anything to do.
 func (rd *reader) isWaiting(now clock.Instant) bool {
-	return !rd.deferred.IsEmpty() || rd.feeds.IsDue(now, rd.state.Revision())
+	return !rd.deferred.IsEmpty() || rd.feeds.IsDue(now, rd.state.Revision()) || rd.fetches.isRecheckDue(rd.state.Revision())
 }
 
 // BeginTurn implements shard.Reader. The deferred calls have the first use of a turn's budget.
 func (rd *reader) BeginTurn(now clock.Instant) {
 	rd.wakeFeeds(now)
+	rd.recheckWanted(now)
 	if rd.deferred.IsEmpty() {
 		return
 	}

@@ -1,95 +1,201 @@
 package master
 
-// A read of contents that are not in memory is parked while they are fetched,
+// A read of contents that are not in memory is parked by its shard while they are fetched,
 // and is then decided afresh: its session, its right and its leave to cache
-// may all have gone meanwhile. state/contents.go has the design.
+// may all have gone meanwhile. The coordinator only carries each Fetch to the store
+// and back, and no shard is stopped for one. state/contents.go has the design.
 
 import (
-	"slices"
-	"sync"
-
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/flat"
 	"github.com/tallowmere/bastion/internal/core/master/shard"
 	"github.com/tallowmere/bastion/internal/core/share"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/prefetch"
 )
 
-// fetchCost makes principals take turns, whatever the sizes of their files.
-const fetchCost = 4 << 10
+const (
+	// The shards share maxFetches that may be under way, but each may have leastFetches.
+	maxFetches   = 16
+	leastFetches = 4
+	fetchFiles   = 32
+	// fetchCost makes principals take turns, whatever the sizes of their files.
+	fetchCost = 4 << 10
+	// fetchedOverhead is what it takes to keep a file, beyond its contents.
+	fetchedOverhead = 256
+	// rechecksPerTurn is how many of the wanted files are looked at, to see if they have changed.
+	rechecksPerTurn = 8
+)
 
-// A fetchQueue is the reads that wait for contents.
-type fetchQueue struct {
-	mu      sync.Mutex                     // for readers, which add to it side by side
-	waiting flat.Map[string, []shard.Read] // by path
-	wanted  share.Queue[uint64, string]    // paths that have yet to be asked for, by session
+// A Fetch reads some files' contents from the store, for one shard.
+type Fetch struct {
+	Files  []*state.Fetch
+	wanted []*wantedFile // one for each
+	worker *worker
 }
 
-func (rd *reader) awaitContents(sess *state.Session, r shard.Read) {
+// A wantedFile is one whose contents reads wait for, or have lately waited for.
+type wantedFile struct {
+	fetch  *state.Fetch // another goroutine may be writing to it until it is found
+	reads  []shard.Read
+	isOver bool // it has been found, or its reads have gone on without it
+}
+
+// A fetchTable has one shard's wanted files. It keeps the latest to be found, for their next readers.
+type fetchTable struct {
+	byPath  flat.Map[string, *wantedFile]
+	unasked share.Queue[uint64, *wantedFile] // by session
+	room    int                              // for more Fetches
+
+	unchecked shard.Queue[*wantedFile]
+	checkedAt uint64 // the state's revision
+
+	found            shard.Queue[*wantedFile] // oldest first
+	bytes, mostBytes int
+}
+
+func newFetchTable(st *state.View, shards int) fetchTable {
+	return fetchTable{room: max(maxFetches/shards, leastFetches), mostBytes: st.Contents.RecentLimit() / shards}
+}
+
+// contentsFor returns a Fetch of a path that a read may use, or nil. It may be of an earlier generation.
+func (t *fetchTable) contentsFor(r *shard.Read, path string) *state.Fetch {
+	if r.Fetched != nil && r.Fetched.Path == path { // mutant:P10-Fetched
+		return r.Fetched
+	}
+	if w := t.byPath.Get(path); w != nil && w.isOver {
+		return w.fetch
+	}
+	return nil
+}
+
+// awaitContents parks a read of a file that has spilled.
+func (rd *reader) awaitContents(sess *state.Session, r shard.Read, file *state.Lookup) {
 	if rd.state.Contents.IsUnread(r.Name) { // mutant:S6-awaitContents
 		r.Caller.Fail(pb.Errorf(pb.Code_DAMAGED, "the cell's only disk cannot read the contents of %s; it keeps trying, until the file is written again or deleted", r.Name))
 		return
 	}
-	f, pool := rd.fetches, rd.admission.pools.fetches
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	// This bounds the paths that stay queued after a write has answered their reads.
+	t, pool := &rd.fetches, rd.admission.pools.fetches
+	// This bounds the files that stay queued after a write has answered their reads.
 	// Those that reads still wait for are fewer, for they are bounded by the pool.
-	maxWanted := pool.Size() / readOverhead
-	if f.wanted.Len() >= maxWanted || !rd.park(pool, sess, &r) {
+	maxUnasked := pool.Size() / readOverhead
+	if t.unasked.Len() >= maxUnasked || !rd.park(pool, sess, &r) {
 		r.Caller.Fail(rd.admission.pools.errFetchesFull)
 		return
 	}
-	others := f.waiting.Get(r.Name)
-	if others == nil {
-		f.wanted.Push(sess.Principal(), sess.Token, r.Name)
+	w := t.byPath.Get(r.Name)
+	if w == nil || w.isOver {
+		w = &wantedFile{fetch: file.Fetch()}
+		t.byPath.Set(r.Name, w)
+		t.unasked.Push(sess.Principal(), sess.Token%deferredFlows, w)
+		t.unchecked.Push(w)
 	}
-	f.waiting.Set(r.Name, append(others, r))
+	r.Fetched = nil
+	w.reads = append(w.reads, r)
 }
 
-// NextFetches returns up to limit of those that reads are waiting for.
-func (m *Master) NextFetches(limit int) []*state.Fetch {
-	var paths []string
-	m.fetches.mu.Lock()
-	for f := &m.fetches; f.wanted.Len() > 0 && len(paths) < limit; {
-		f.wanted.Pop(func(path string) int {
-			if f.waiting.Get(path) != nil {
-				paths = append(paths, path)
-			}
-			return fetchCost
-		})
+// askForContents begins as many Fetches as there is room for.
+func (w *worker) askForContents() {
+	for t := &w.reader.fetches; t.room > 0 && t.unasked.Len() > 0; {
+		n := min(t.unasked.Len(), fetchFiles)
+		f := &Fetch{Files: make([]*state.Fetch, 0, n), wanted: make([]*wantedFile, 0, n), worker: w}
+		for t.unasked.Len() > 0 && len(f.Files) < n {
+			t.unasked.Pop(func(file *wantedFile) int {
+				if !file.isOver {
+					f.Files, f.wanted = append(f.Files, file.fetch), append(f.wanted, file)
+				}
+				return fetchCost
+			})
+		}
+		if len(f.Files) > 0 {
+			t.room--
+			w.results.fetches = append(w.results.fetches, f)
+		}
 	}
-	m.fetches.mu.Unlock()
-	return m.state.Contents.FetchAll(paths)
 }
 
-// takeIfResident returns the reads that wait for a name, if they need wait no longer. It is also called for each
-// name that a change has touched. New contents are in memory, so a file that keeps changing cannot outrun its readers.
-func (m *Master) takeIfResident(name string) []shard.Read {
-	m.fetches.mu.Lock()
-	defer m.fetches.mu.Unlock()
-	reads := m.fetches.waiting.Get(name)
-	if reads == nil || m.state.Contents.IsSpilled(name) {
-		return nil
-	}
-	m.fetches.waiting.Delete(name)
-	return reads
+// TakeFetches returns those that the shards have asked for since it was last called.
+func (m *Master) TakeFetches() []*Fetch {
+	fetches := m.fetches
+	m.fetches = nil
+	return fetches
 }
 
-// Fetched takes a verified Fetch, which an earlier master may have asked for.
-func (m *Master) Fetched(now clock.Instant, f *state.Fetch) {
-	m.now = now
-	m.StopShards()
-	m.state.Contents.Fetched(f)
-	reads := m.takeIfResident(f.Path)
-	if slices.ContainsFunc(reads, func(r shard.Read) bool { return r.Fetched }) { // mutant:P10-Fetched
-		m.resumeAtOnce(reads) // the contents may again be gone before their shards run
+// Deliver gives a Fetch that is done to the shard that asked for it, whose master may have gone. Collect must follow.
+func (f *Fetch) Deliver() {
+	f.worker.set.load.Add(int64(len(f.Files) * callLoad))
+	f.worker.inbox.put(func(in *mail) { in.fetched = append(in.fetched, f) })
+}
+
+// takeFetched resumes the reads that waited for a Fetch. Each takes its contents along, so none can lose them to another.
+func (w *worker) takeFetched(f *Fetch) {
+	t := &w.reader.fetches
+	t.room++
+	w.isUnflushed = true // it may ask for more
+	for _, file := range f.wanted {
+		prefetch.Object(file.fetch)
+		prefetch.Slice(file.reads)
+	}
+	for _, file := range f.wanted {
+		if file.isOver {
+			continue
+		}
+		for i := range file.reads {
+			file.reads[i].Fetched = file.fetch
+		}
+		w.shard.Resume(file.reads)
+		file.reads, file.isOver = nil, true
+		t.keep(file)
+	}
+	t.dropChecked()
+}
+
+// keep takes a file that has been found, and forgets the oldest for which that leaves no room.
+func (t *fetchTable) keep(w *wantedFile) {
+	t.found.Push(w)
+	for t.bytes += w.size(); t.bytes > t.mostBytes; {
+		oldest := t.found.Pop()
+		t.bytes -= oldest.size()
+		if t.byPath.Get(oldest.fetch.Path) == oldest {
+			t.byPath.Delete(oldest.fetch.Path)
+		}
+	}
+}
+
+func (w *wantedFile) size() int { return len(w.fetch.Path) + len(w.fetch.Found()) + fetchedOverhead }
+
+func (t *fetchTable) dropChecked() {
+	for t.unchecked.Len() > 0 && t.unchecked.Peek(1)[0].isOver {
+		t.unchecked.Drop(1)
+	}
+}
+
+// isRecheckDue reports whether a file that reads wait for may have changed.
+func (t *fetchTable) isRecheckDue(revision uint64) bool {
+	return t.unchecked.Len() > 0 && revision != t.checkedAt
+}
+
+// recheckWanted takes the wanted files in turn, and resumes the reads of any that has been written or deleted.
+// New contents are in memory, so a file that keeps changing cannot outrun its readers, however slow the store is.
+func (rd *reader) recheckWanted(now clock.Instant) {
+	t := &rd.fetches
+	if !t.isRecheckDue(rd.state.Revision()) {
 		return
 	}
-	for i := range reads {
-		reads[i].Fetched = true
+	t.checkedAt = rd.state.Revision()
+	for left := min(t.unchecked.Len(), rechecksPerTurn); left > 0 && t.unchecked.Len() > 0; left-- {
+		w := t.unchecked.Pop()
+		if rd.state.Contents.IsSpilled(w.fetch.Path) {
+			t.unchecked.Push(w)
+		} else {
+			t.byPath.Delete(w.fetch.Path)
+			for _, r := range w.reads { // at once, since the contents may spill again
+				rd.unpark(&r)
+				rd.read(now, r)
+			}
+			w.reads, w.isOver = nil, true
+		}
+		t.dropChecked()
 	}
-	m.resume(reads)
-	m.runShardsIfLight()
 }

@@ -10,9 +10,9 @@ import (
 	"github.com/tallowmere/bastion/internal/version"
 )
 
-func TestReadsWhoseContentsCrowdEachOtherOutAreFetchedAtMostTwice(t *testing.T) {
+func TestReadsWhoseContentsCrowdEachOtherOutAreFetchedOnce(t *testing.T) {
 	r := newRig(t, version.Floor)
-	r.state = state.NewWith(state.ContentsLimits{}) // so only the last to be fetched is in memory
+	r.state = state.NewWith(state.ContentsLimits{}) // so none is kept
 	r.shards = master.Shards{Count: 2, LightLoad: master.NeverLight, Runner: &r.runner}
 	r.takeOver()
 	sess, contents := r.sessions("p", 1)[0], []byte("contents")
@@ -32,13 +32,13 @@ func TestReadsWhoseContentsCrowdEachOtherOutAreFetchedAtMostTwice(t *testing.T) 
 		r.send(sess, &pb.Request{Read: &pb.Read{Name: path}})
 	}
 	phase()
-	for _, want := range []int{len(paths) - 1, 0} {
-		for _, f := range r.master.NextFetches(len(paths)) {
-			f.Found = contents
-			r.master.Fetched(r.now, f)
+	for _, f := range r.master.TakeFetches() {
+		for _, file := range f.Files {
+			file.SetFound(contents)
 		}
-		if phase(); r.open != want {
-			t.Fatalf("%d reads are unanswered, and not %d", r.open, want)
-		}
+		f.Deliver()
+	}
+	if phase(); r.open != 0 {
+		t.Fatalf("%d reads are unanswered", r.open)
 	}
 }

@@ -25,7 +25,6 @@ type reader struct {
 	sessions    *lease.Table
 	invalidator *invalidator
 	admission   *admission
-	fetches     *fetchQueue
 	diag        *diagnostics
 	finder      shard.Finder
 	intake      *intake // takes the calls that are not queries
@@ -36,15 +35,16 @@ type reader struct {
 	deferred    share.Queue[uint64, deferredCall]
 	hadDeferred bool // the last turn had time for some
 	charged     int  // all that this reader has added to the budget, which others share
+	fetches     fetchTable
 	feeds       feed.Waiters[heldFeed]
 	unsent      feed.Unsent
 	sampler     stats.Sampler
 	lastCaller  notedCaller
 }
 
-func newReader(in *intake, fetches *fetchQueue, diag *diagnostics) *reader {
+func newReader(in *intake, diag *diagnostics, shards int) *reader {
 	return &reader{
-		state: in.state, sessions: in.sessions, invalidator: in.invalidator, admission: in.admission, fetches: fetches, diag: diag,
+		state: in.state, sessions: in.sessions, invalidator: in.invalidator, admission: in.admission, fetches: newFetchTable(in.state, shards), diag: diag,
 		finder: shard.NewFinder(in.state, in.invalidator), intake: in, results: in.results,
 		answers: link.AnswerTable[*pb.Reply]{}, unsent: feed.NewUnsent(in.admission.pools.pages),
 	}
@@ -166,8 +166,8 @@ func (rd *reader) answer(now clock.Instant, sess *state.Session, r shard.Read, f
 	if r.Caller.Join(key) {
 		return
 	}
-	if !r.StatOnly && found.Spilled() {
-		rd.awaitContents(sess, r)
+	if !r.StatOnly && found.Spilled() && !found.Supply(rd.fetches.contentsFor(&r, r.Name)) {
+		rd.awaitContents(sess, r, found)
 		return
 	}
 	reply := rd.answers[key]

@@ -17,6 +17,7 @@ type results struct {
 	putOff       []putOffWatcher
 	interests    []*interestGroup
 	removals     []linkCall
+	fetches      []*Fetch
 
 	renewals, reads, heldWrites uint64
 }
@@ -35,7 +36,7 @@ type putOffWatcher struct {
 }
 
 func (r *results) hasWork() bool {
-	return len(r.referred)+len(r.calls)+len(r.acknowledged)+len(r.calming)+len(r.putOff)+len(r.interests)+len(r.removals) > 0
+	return len(r.referred)+len(r.calls)+len(r.acknowledged)+len(r.calming)+len(r.putOff)+len(r.interests)+len(r.removals)+len(r.fetches) > 0
 }
 
 func (r *results) add(more *results) {
@@ -46,6 +47,7 @@ func (r *results) add(more *results) {
 	r.putOff = append(r.putOff, more.putOff...)
 	r.interests = append(r.interests, more.interests...)
 	r.removals = append(r.removals, more.removals...)
+	r.fetches = append(r.fetches, more.fetches...)
 	r.renewals += more.renewals
 	r.reads += more.reads
 	r.heldWrites += more.heldWrites
@@ -54,7 +56,7 @@ func (r *results) add(more *results) {
 func (r *results) reset() {
 	*r = results{
 		referred: emptied(r.referred), calls: emptied(r.calls), acknowledged: r.acknowledged[:0], calming: emptied(r.calming),
-		putOff: emptied(r.putOff), interests: emptied(r.interests), removals: emptied(r.removals),
+		putOff: emptied(r.putOff), interests: emptied(r.interests), removals: emptied(r.removals), fetches: emptied(r.fetches),
 	}
 }
 
@@ -70,6 +72,7 @@ func (m *Master) takeResults() {
 	m.diag.stats.Renewals += r.renewals
 	m.diag.stats.Reads += r.reads
 	m.diag.stats.HeldWrites += r.heldWrites
+	m.fetches = append(m.fetches, r.fetches...)
 	for _, a := range r.referred {
 		m.referred.arrivals = append(m.referred.arrivals, a)
 		m.referred.isUrgent = m.referred.isUrgent || len(a.Calls)+len(a.Acks)+len(a.WideAcks) > 0

@@ -176,7 +176,11 @@ func TestTenantsTakeTurnsAtTheDisk(t *testing.T) {
 		c.send("m0", &pb.Request{Read: &pb.Read{Name: fmt.Sprint("/mallory/", i)}})
 	}
 	c.send("a", &pb.Request{Read: &pb.Read{Name: "/alice/f"}})
-	if next := c.master.NextFetches(2); next[1].Path != "/alice/f" {
+	done := c.master.TakeFetches()[0] // the first few found room at once
+	done.Files[0].SetFound(contents)
+	done.Deliver()
+	c.master.Collect(c.now)
+	if next := c.master.TakeFetches()[0].Files; next[1].Path != "/alice/f" {
 		t.Errorf("the first fetches are of %s and %s", next[0].Path, next[1].Path)
 	}
 }

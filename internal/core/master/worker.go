@@ -86,6 +86,7 @@ type mail struct {
 	arrivals  []arrival
 	sizes     [2]int // of the leases and the calls in those
 	resumed   [][]shard.Read
+	fetched   []*Fetch
 	isTurnDue bool
 }
 
@@ -164,10 +165,13 @@ func (w *worker) takeInbox() {
 	for _, reads := range in.resumed {
 		w.shard.Resume(reads)
 	}
+	for _, f := range in.fetched {
+		w.takeFetched(f)
+	}
 	if in.isTurnDue {
 		w.shard.BeginTurn()
 	}
-	*in = mail{arrivals: emptied(in.arrivals), resumed: emptied(in.resumed)}
+	*in = mail{arrivals: emptied(in.arrivals), resumed: emptied(in.resumed), fetched: emptied(in.fetched)}
 	w.countWaiting()
 }
 
@@ -289,11 +293,12 @@ func (w *worker) flush(turn link.Turn, send func(to LinkID, batch *pb.Downlink))
 func (w *worker) noteSent(now, before clock.Instant) {
 	rd := w.reader
 	rd.unsent.Flushed(now, before)
-	w.needsAnother.Store(w.owesCredit || !rd.deferred.IsEmpty() || !rd.unsent.IsEmpty() || !rd.feeds.IsEmpty())
+	w.needsAnother.Store(w.owesCredit || !rd.deferred.IsEmpty() || !rd.unsent.IsEmpty() || !rd.feeds.IsEmpty() || rd.fetches.unchecked.Len() > 0)
 }
 
 // postResults reports whether there are any that the coordinator should not leave for long.
 func (w *worker) postResults() (isUrgent bool) {
+	w.askForContents()
 	r := &w.results
 	r.acknowledged, r.renewals = w.shard.TakeResults(r.acknowledged)
 	if isUrgent = r.hasWork(); isUrgent || r.renewals+r.reads+r.heldWrites > 0 {

@@ -255,18 +255,6 @@ func (m *Master) resume(reads []shard.Read) {
 	}
 }
 
-// resumeAtOnce looks again at reads that were parked and cannot wait for their shards.
-func (m *Master) resumeAtOnce(reads []shard.Read) {
-	for _, r := range reads {
-		m.StopShards()
-		w := m.workers.all[r.Caller.Link.Shard]
-		w.reader.unpark(&r)
-		w.reader.read(m.now, r)
-		w.isUnflushed = true
-		w.postResults()
-	}
-}
-
 // emptied returns a slice with no elements, which keeps its room but nothing that it pointed to.
 func emptied[T any](s []T) []T { return slices.Delete(s, 0, len(s)) }
 

@@ -128,9 +128,9 @@ func TestAZooKeeperReadWaitsForAFetchOrTheNextWrite(t *testing.T) {
 	if z.tick(tick); z.open != 2 {
 		t.Fatal("the contents were in memory")
 	}
-	f := z.master.NextFetches(1)[0]
-	f.Found = data
-	z.master.Fetched(z.now, f)
+	f := z.master.TakeFetches()[0]
+	f.Files[0].SetFound(data)
+	f.Deliver()
 	z.change(z.call(&pb.ZKOp{Kind: pb.ZKOp_SET_DATA, Path: "/0000000001", Data: data[1:]}))
 	for id, want := range map[uint64][]byte{fetched: data, written: data[1:]} {
 		if results, _ := z.await(id).Zk.Decode(); len(results) != 1 || !bytes.Equal(results[0].Data, want) {

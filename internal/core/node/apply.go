@@ -42,7 +42,6 @@ func (n *Node) applyCommitted() {
 	}
 	n.consensus.KeepHistory(n.state.Version() >= HistoryVersion) // mutant:history-handleReady
 	n.dropMasterIfDeposed(n.now)
-	n.takeFetched(n.now)
 }
 
 func changesState(e consensus.Entry) bool { return e.Data != nil }
@@ -54,7 +53,7 @@ type installation struct {
 	rose     bool   // the cell's version
 	audit    uint64 // its hash, if the entry had one
 
-	unreadable, damage, badContents error
+	unreadable, damage error
 }
 
 // apply takes an entry, and those that have been handed out after it.
@@ -83,8 +82,6 @@ func (n *Node) apply(e consensus.Entry, later []consensus.Entry) {
 		n.Halt(n.now, fmt.Errorf("cannot apply log entry %d: %w", e.Index, in.unreadable))
 	case in.damage != nil:
 		n.diverge(n.now, fmt.Errorf("cannot apply log entry %d: %w: %w", e.Index, ErrFaultInMemory, in.damage))
-	case in.badContents != nil:
-		n.diverge(n.now, in.badContents)
 	default:
 		n.noteInstalled(e, in)
 	}
@@ -118,9 +115,6 @@ func (n *Node) install(now clock.Instant, e, next consensus.Entry) (in installat
 	}
 	n.master.Installed(now, in.outcomes)
 	isLast := next.Data == nil
-	if isLast {
-		in.badContents = n.takeContents(now) // while the readers stand still anyway
-	}
 	if isLast && !n.saves.wantsState(now) { // a save cannot be taken beside the Planner
 		n.startPlan(e.Term)
 	}

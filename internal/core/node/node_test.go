@@ -233,10 +233,10 @@ func (r *replica) Save(s node.Save) {
 
 func (r *replica) Fetch(f *node.Fetch) {
 	for _, file := range f.Files {
-		file.Found = r.store[file.Key()]
+		file.SetFound(r.store[file.Key()])
 	}
 	if !r.readsHang {
-		r.inbox = append(r.inbox, func() { r.node.Fetched(f) })
+		r.inbox = append(r.inbox, func() { r.node.Fetched(r.cell.now, f) })
 	} else {
 		r.hungRead = f
 	}

@@ -87,6 +87,6 @@ func TestReadOfADroppedStoreIsNoDamage(t *testing.T) {
 	}
 	r.store = maps.Clone(rs[0].store)
 	c.run(10 * time.Millisecond)
-	r.node.Fetched(r.hungRead)
+	r.node.Fetched(r.cell.now, r.hungRead)
 	c.run(10 * time.Millisecond) // any damage fails the test
 }

@@ -5,7 +5,8 @@ package state
 // node's, and memory holds only the recent:
 //
 //	written ──── unsaved ──── Saved ──── recent ──── crowded out ──── spilled
-//	                                        └───────── Fetched ──────────┘
+//
+// Spilled contents never come back into the state. A Fetch supplies them to the queries that need them, so that none stops another.
 //
 // Applying a change needs no contents but those of lists, which stay in their
 // nodes, as do very small ones. So the log never waits for a read of the disk, and
@@ -149,7 +150,7 @@ func (cs *ContentStore) spill() (done bool) {
 	return !cs.MustSpill()
 }
 
-// refresh takes an edit that is about to be stored. If it leaves external contents alone, they may have been spilled or fetched since it was planned.
+// refresh takes an edit that is about to be stored. If it leaves external contents alone, they may have been spilled since it was planned.
 func (cs *ContentStore) refresh(e *sealedEdit) {
 	if e.next.isExternal() && sameContents(e.oldNode(), e.next) {
 		var now node

@@ -39,7 +39,7 @@ func (s *storedState) save() {
 }
 
 func (s *storedState) find(f *Fetch) *Fetch {
-	f.Found = s.disk[f.Key()]
+	f.SetFound(s.disk[f.Key()])
 	return f
 }
 
@@ -74,8 +74,9 @@ func TestContentsSpillOnlyOnceSaved(t *testing.T) {
 	if s.Saved(); !s.Lookup("/f").Spilled() || s.Lookup("/g").Spilled() || s.Lookup(listPath("x")).Spilled() {
 		t.Fatalf("spilled: the saved file %v, the unsaved %v, the list %v", s.Lookup("/f").Spilled(), s.Lookup("/g").Spilled(), s.Lookup(listPath("x")).Spilled())
 	}
-	s.Contents.Fetched(s.find(s.Contents.Fetch("/f")))
-	if a := s.Read(&pb.Read{Name: "/f"}); string(a.Contents) != large {
+	found := s.Lookup("/f")
+	found.Supply(s.find(found.Fetch()))
+	if a := s.Answer(found, &pb.Read{Name: "/f"}); string(a.Contents) != large {
 		t.Errorf("fetched %q", a.Contents)
 	}
 	if s.save(); !s.Lookup("/f").Spilled() || !s.Lookup("/g").Spilled() {
@@ -92,8 +93,8 @@ func TestFetchThatASaveOvertookIsIgnored(t *testing.T) {
 	s.save()
 	for _, f := range []*Fetch{early, s.find(late)} {
 		err := s.Contents.Verify(f)
-		if s.Contents.Fetched(f); err != nil || !s.Lookup("/f").Spilled() {
-			t.Errorf("with %q: error %v, spilled %v", f.Found, err, s.Lookup("/f").Spilled())
+		if found := s.Lookup("/f"); err != nil || found.Supply(f) {
+			t.Errorf("with %q: error %v, spilled %v", f.Found(), err, found.Spilled())
 		}
 	}
 }

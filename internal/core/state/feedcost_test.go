@@ -180,10 +180,10 @@ func TestAReadPaysForTheCheckOfALargeReply(t *testing.T) {
 	c := newZKCell(t)
 	c.write(&pb.ZKOp{Kind: pb.ZKOp_CREATE, Path: "/a", OpenAcl: true})
 	read := c.call(&pb.ZKOp{Kind: pb.ZKOp_EXISTS, Path: "/a"})
-	before := c.ReadZK(c.Session(c.token), read).Work
+	before := c.ReadZK(c.Session(c.token), read, nil).Work
 	c.write(slices.Repeat([]*pb.ZKOp{zkSet("/a", nil)}, 5000)...)
 	for _, read.Attachment = range []uint64{c.attachment, c.attachment + 1} {
-		if after := c.ReadZK(c.Session(c.token), read).Work; after < before+50 {
+		if after := c.ReadZK(c.Session(c.token), read, nil).Work; after < before+50 {
 			t.Errorf("a read cost %d, and %d after a large reply", before, after)
 		}
 	}

@@ -37,7 +37,7 @@ func (s *State) Apply(term uint64, b *pb.Batch) []Outcome {
 }
 
 // Plan takes an entry of the given term. It may run beside queries, and the plan may be dropped.
-// Saves and fetches may come before Install. The state keeps parts of the batch, and does not write to it.
+// Saves may come before Install. The state keeps parts of the batch, and does not write to it.
 func (s *State) Plan(term uint64, b *pb.Batch) *Plan {
 	p := &s.plan
 	p.term = term

@@ -14,7 +14,7 @@ func TestAReadOfWhatIsKnownDoesNotWaitForTheDisk(t *testing.T) {
 	c.save()
 	c.Saved()
 	for knownAt, want := range map[uint64]string{c.ZKRevision() - 1: "/zk/a", c.ZKRevision(): ""} {
-		if got := c.ReadZK(c.Session(c.token), c.call(&pb.ZKOp{Kind: pb.ZKOp_GET_DATA, Path: "/a", KnownAt: knownAt})); got.Spilled != want {
+		if got := c.ReadZK(c.Session(c.token), c.call(&pb.ZKOp{Kind: pb.ZKOp_GET_DATA, Path: "/a", KnownAt: knownAt}), func(string) *Fetch { return nil }); got.Spilled != want {
 			t.Errorf("what was known at %d of %d gave %+v", knownAt, c.ZKRevision(), got)
 		}
 	}

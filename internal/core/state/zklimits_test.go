@@ -104,7 +104,7 @@ func TestASessionWithManyNodesEndsInSteps(t *testing.T) {
 		c.makeEphemerals(tc.count, tc.nameBytes)
 		listed := 0
 		for op := (&pb.ZKOp{Kind: pb.ZKOp_GET_EPHEMERALS}); listed == 0 || op.After != ""; {
-			page := c.results(c.ReadZK(c.Session(c.token), c.call(op)).Reply)[0]
+			page := c.results(c.ReadZK(c.Session(c.token), c.call(op), nil).Reply)[0]
 			listed += int(page.Count)
 			op.After = page.Next
 		}

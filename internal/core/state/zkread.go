@@ -47,8 +47,8 @@ type ZKReading struct {
 	Work    int    // in the unit of a feed's
 }
 
-// ReadZK answers some of a call's reads, from the first on.
-func (s *View) ReadZK(sess *Session, call *pb.ZKCall) ZKReading {
+// ReadZK answers some of a call's reads, from the first on. Fetched returns a Fetch of a path that is at hand, or nil.
+func (s *View) ReadZK(sess *Session, call *pb.ZKCall, fetched func(path string) *Fetch) ZKReading {
 	if err := s.refuseZKRead(sess, call); err != nil {
 		return ZKReading{Reply: &pb.Reply{Error: err}, Work: sess.LaneWork(0)}
 	}
@@ -66,7 +66,8 @@ func (s *View) ReadZK(sess *Session, call *pb.ZKCall) ZKReading {
 		if r.Code == pb.ZKCode_ZK_NO_AUTH && s.Access.allows(sess, n.acl.GetRead()) { // so exists would tell it as much
 			r.RefusedBy = n.zkACLTag()
 		}
-		if r.Code == pb.ZKCode_ZK_OK && op.Kind == pb.ZKOp_GET_DATA && n.spilled() && n.generation > op.KnownAt {
+		needsFetch := r.Code == pb.ZKCode_ZK_OK && op.Kind == pb.ZKOp_GET_DATA && n.spilled() && n.generation > op.KnownAt
+		if needsFetch && !fetched(path).supply(n) {
 			if i == 0 {
 				return ZKReading{Spilled: path, Work: rd.work}
 			}

@@ -103,7 +103,7 @@ func (c *zkConn) write(ops ...*pb.ZKOp) []*pb.ZKResult {
 
 func (c *zkConn) read(kind pb.ZKOp_Kind, path string) *pb.ZKResult {
 	c.t.Helper()
-	return c.results(c.ReadZK(c.Session(c.token), c.call(&pb.ZKOp{Kind: kind, Path: path})).Reply)[0]
+	return c.results(c.ReadZK(c.Session(c.token), c.call(&pb.ZKOp{Kind: kind, Path: path}), nil).Reply)[0]
 }
 
 func (c *zkConn) events(since uint64) []*pb.ZKEvent {
@@ -293,7 +293,7 @@ func TestAnAttachFencesTheConnectionBefore(t *testing.T) {
 	if err := c.log(late).Reply.Error; err.GetCode() != pb.Code_STALE {
 		t.Fatalf("the old connection's write gave %v", err)
 	}
-	if err := c.ReadZK(c.Session(c.token), old.call()).Reply.Error; err.GetCode() != pb.Code_STALE {
+	if err := c.ReadZK(c.Session(c.token), old.call(), nil).Reply.Error; err.GetCode() != pb.Code_STALE {
 		t.Fatalf("its read gave %v", err)
 	}
 	c.want("OK", c.write(zkMake("/orphan", 0))...)
@@ -321,7 +321,7 @@ func TestNoReplyInItsLaneDetachesAConnection(t *testing.T) {
 	refused.BriefError = true
 	for _, command := range []*pb.Command{refused, c.command(&pb.Change{Release: 1})} {
 		c.log(command)
-		if err := c.ReadZK(c.Session(c.token), c.call()).Reply.Error; err != nil {
+		if err := c.ReadZK(c.Session(c.token), c.call(), nil).Reply.Error; err != nil {
 			t.Fatalf("after %v: %v", command, err)
 		}
 	}
@@ -487,9 +487,9 @@ func TestManyChildrenComeInPages(t *testing.T) {
 		c.write(slices.Repeat(zkMulti(zkMake("/q/item-", pb.ZKOp_PERSISTENT_SEQUENTIAL), nil)[:1], 5000)...)
 	}
 	for op, want := range map[*pb.ZKOp]uint32{{Kind: pb.ZKOp_GET_CHILDREN, Path: "/q"}: made, {Kind: pb.ZKOp_COUNT_DESCENDANTS, Path: "/"}: made + 4} {
-		first := c.results(c.ReadZK(c.Session(c.token), c.call(op)).Reply)[0]
+		first := c.results(c.ReadZK(c.Session(c.token), c.call(op), nil).Reply)[0]
 		op.After = first.Next
-		second := c.results(c.ReadZK(c.Session(c.token), c.call(op)).Reply)[0]
+		second := c.results(c.ReadZK(c.Session(c.token), c.call(op), nil).Reply)[0]
 		if first.Count+second.Count != want || second.Next != "" {
 			t.Errorf("%v gave pages of %d and %d, and not %d in all", op, first.Count, second.Count, want)
 		}

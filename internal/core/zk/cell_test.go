@@ -90,7 +90,7 @@ func (z *cell) answerRead(c *client) {
 	request := c.calls[0]
 	c.calls = c.calls[1:]
 	request.ZkRead.Attachment = z.alice.attachment
-	reply := z.state.ReadZK(z.state.Session(z.alice.token), request.ZkRead).Reply
+	reply := z.state.ReadZK(z.state.Session(z.alice.token), request.ZkRead, nil).Reply
 	if reply.Zk != nil && len(request.ZkRead.Ops) == 0 { // as the master does
 		reply.Zk.Lease = int64(pb.MaxSessionLease)
 		reply.Zk.Checksum = reply.Zk.ComputeChecksum()

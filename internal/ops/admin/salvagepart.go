@@ -45,12 +45,14 @@ func (r *replay) leaveOutDamage(ctx context.Context, source *storage.Salvage) (l
 // fetch reads a file's contents, and holds them to its node's checksum.
 func (r *replay) fetch(source *storage.Salvage, path string) (f *state.Fetch, err error) {
 	f = r.state.Contents.Fetch(path)
-	if f.Found, err = source.Get(f.Key()); err != nil {
+	value, err := source.Get(f.Key())
+	if err != nil {
 		return nil, err
 	}
-	if len(f.Found) == 0 {
-		f.Found = r.found[f.Key()]
+	if len(value) == 0 {
+		value = r.found[f.Key()]
 	}
+	f.SetFound(value)
 	return f, r.state.Contents.Verify(f)
 }
 
@@ -75,7 +77,7 @@ func (r *replay) soundRecords(source *storage.Salvage) state.Scan {
 				return err
 			})
 			if err == nil {
-				err = visit([]byte(f.Key()), f.Found)
+				err = visit([]byte(f.Key()), f.Found())
 			}
 			if err != nil {
 				return err

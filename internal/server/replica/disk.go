@@ -82,7 +82,7 @@ func (r *Replica) fetch(f *node.Fetch) {
 		return
 	}
 	for i, file := range f.Files {
-		file.Found = found[i]
+		file.SetFound(found[i])
 	}
-	r.inputs.postUrgent(func(clock.Instant) { r.node.Fetched(f) })
+	r.inputs.postUrgent(func(now clock.Instant) { r.node.Fetched(now, f) })
 }

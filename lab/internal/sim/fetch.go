@@ -48,7 +48,7 @@ func (r *replica) finishFetches() {
 
 func (r *replica) find(f *fetch) {
 	for _, file := range f.Files {
-		if file.Found = r.disk.saved.records[file.Key()]; !bytes.Equal(file.Found, f.asked.records[file.Key()]) {
+		if file.SetFound(r.disk.saved.records[file.Key()]); !bytes.Equal(file.Found(), f.asked.records[file.Key()]) {
 			r.reach(FetchOvertaken)
 		}
 	}
@@ -64,6 +64,6 @@ func (r *replica) report(f *fetch) {
 		if r.node.Metrics(now).Backlog.FetchBytes > 0 {
 			r.reach(ReadFetched)
 		}
-		r.node.Fetched(f.Fetch)
+		r.node.Fetched(now, f.Fetch)
 	})
 }

@@ -245,12 +245,14 @@ func (rc *recoveryCheck) compare(whose string, st *state.State, saved store) {
 		rc.fail("P1", "%s is at revision %d, with %d sessions", whose, st.Revision(), st.Sessions.Len())
 	}
 	for _, name := range l.names {
-		if st.Lookup(name).Spilled() {
-			f := st.Contents.Fetch(name)
-			f.Found = saved.records[f.Key()]
-			st.Contents.Fetched(f)
+		found := st.Lookup(name)
+		if found.Spilled() {
+			f := found.Fetch()
+			if f.SetFound(saved.records[f.Key()]); !found.Supply(f) {
+				rc.fail("P1", "the store under %s has other contents for %s", whose, name)
+			}
 		}
-		if got := viewOfMessage(st.Read(&pb.Read{Name: name})); !got.matches(l.model.files.view(name)) {
+		if got := viewOfMessage(st.Answer(found, &pb.Read{Name: name})); !got.matches(l.model.files.view(name)) {
 			rc.fail("P1", "%s has %+v for %s", whose, got, name)
 		}
 		if !slices.Equal(cachers(st, name), cachers(l.state, name)) {

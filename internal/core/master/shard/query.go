@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallowmere/bastion/internal/core/master/link"
 	"github.com/tallowmere/bastion/internal/core/share"
+	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -23,7 +24,7 @@ type Read struct {
 	others   uint32        // the sessions to which the proxy will also give the answer (C11)
 	Held     bool          // it is a watcher's, and has been parked with the invalidator
 	Proposed bool          // its interest has been offered to the log
-	Fetched  bool          // its contents have been brought into memory for it before
+	Fetched  *state.Fetch  // that it has waited for, if any
 }
 
 // newRead takes any call. If that is no Read, only the caller is of use.
