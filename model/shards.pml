@@ -4,6 +4,7 @@
  *
  * There is one name, one client behind one proxy, and one change, which is of any of three kinds. Each step is one hold of a lock.
  * The link keeps its order, but may stall for any time. The coordinator and the shard each have a queue of their own ahead of it.
+ * A wide invalidation goes by the shard's.
  */
 
 #define LEASE 2 /* the cache lease, in steps of time */
@@ -15,8 +16,9 @@
 mtype = {
 	Nothing,
 	NumberThenMark,   /* an invalidation is given its number, for which a summary may stand, before its name is marked */
-	WideWhileRunning, /* a wide invalidation begins while the shards run */
-	StartBeforeFlush, /* or they go on before it has left the coordinator's queue */
+	AwaitThenQueue,   /* a wide invalidation reads how long to wait, and is queued for the shard only in a later step */
+	FlushWithoutWide, /* the shard sends a renewal without first sending what is queued so */
+	WideByCoordinator, /* the coordinator takes it from that queue, and sends it itself */
 	RevokeWhileRunning, /* the revocation is marked and begun, and only then its list, while the shards run */
 	ParkWithoutLooking  /* a watcher is parked behind a pending name that it saw earlier */
 };
@@ -42,7 +44,7 @@ bool renewing, renewalQueued, renewalCarries, answerStale, acked;
 byte renewalLeft;
 
 /* The master. */
-bool stopped, marked, listMarked, numbered, owed, sawPending, parked;
+bool stopped, marked, listMarked, numbered, owed, sawPending, parked, wideQueued;
 byte granted, awaited;
 #define blocked (marked && (kind != REVOCATION || listMarked))
 
@@ -54,14 +56,18 @@ active proctype coordinator() {
 	if
 	:: kind == LISTED && broken(NumberThenMark) -> number(); marked = true
 	:: kind == LISTED && !broken(NumberThenMark) -> marked = true; number()
-	:: kind == WIDE -> marked = true; stopped = !broken(WideWhileRunning); number()
+	:: kind == WIDE -> marked = true; number()
 	:: kind == REVOCATION -> stopped = !broken(RevokeWhileRunning); marked = true; number()
 	fi;
-	d_step { register() };
+	d_step { register(); wideQueued = kind == WIDE && !broken(AwaitThenQueue) };
 	listMarked = true;
-	stopped = stopped && !broken(StartBeforeFlush);
-	link ! INVALIDATION;
 	stopped = false;
+	if
+	:: kind != WIDE -> link ! INVALIDATION
+	:: kind == WIDE && broken(AwaitThenQueue) -> wideQueued = true
+	:: d_step { broken(WideByCoordinator) && wideQueued -> wideQueued = false }; link ! INVALIDATION
+	:: kind == WIDE && !broken(AwaitThenQueue)
+	fi;
 	d_step { awaited == 0 || acked -> owed = false; stale = valid; answerStale = true }; /* the install */
 	d_step { marked = false; parked = false } /* the end, which wakes the watcher */
 }
@@ -75,7 +81,8 @@ end:	do
 	:: d_step { !stopped && !renewing && !answerStale && kind != WIDE && numbered -> /* with a summary */
 		renewing = true; renewalQueued = true; granted = LEASE; renewalLeft = LEASE; renewalCarries = true
 	}
-	:: d_step { !stopped && renewalQueued && nfull(link) -> renewalQueued = false; link ! (renewalCarries -> CARRYING : RENEWAL) }
+	:: d_step { !stopped && wideQueued && nfull(link) -> wideQueued = false; link ! INVALIDATION }
+	:: d_step { !stopped && renewalQueued && (!wideQueued || broken(FlushWithoutWide)) && nfull(link) -> renewalQueued = false; link ! (renewalCarries -> CARRYING : RENEWAL) }
 	:: d_step { !stopped && marked && !parked -> sawPending = true }
 	:: d_step { !stopped && sawPending -> sawPending = false; parked = marked || broken(ParkWithoutLooking) }
 	od

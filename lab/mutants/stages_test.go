@@ -8,8 +8,9 @@ func init() {
 		{"V4", "a shard's answers wait for no sum", catcher{"node", aside}, skip("V4-takeAnswers")},
 		{"S5", "a shard hands over what it read from a damaged state", catcher{"master", "TestShardSaysNothingOnceTheStateIsDamaged"},
 			edit("S5-handOver", " && w.state.Damage() == nil", "")},
-		{"C10", "a wide invalidation begins while the shards run", catcher{"master", "TestNoRenewalOvertakesAWideInvalidation"}, skip("C10-stopShards")},
-		{"C10", "the shards go on before a wide invalidation is flushed", catcher{"master", "TestNoRenewalOvertakesAWideInvalidation"}, skip("C10-mustFlush")},
+		{"C10", "a shard sends a wide invalidation after its renewals", catcher{"master", "TestNoRenewalOvertakesAWideInvalidation"},
+			edit("C10-FlushShard", "slices.Insert(q.full, 0, ", "append(q.full, ")},
+		{"C10", "a wide invalidation waits for its shard to have other work", catcher{"master", "TestWideInvalidationNeedsNoStop"}, skip("C10-askToFlush")},
 		{"F6", "a shard serves a proxy that the roster has dropped", catcher{"master", "TestShardServesNoProxyThatTheRosterHasDropped"}, never("F6-vet")},
 		{"revocation", "a new master forgets which proxies stand alone", catcher{"node", "TestNewMasterKnowsWhichProxiesStandAlone"}, skip("revocation-becomeMaster")},
 	}...)

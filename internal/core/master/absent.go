@@ -59,7 +59,7 @@ func (iv *invalidator) wakeName(now clock.Instant, name string) {
 
 // wakeAbsentWithin is for subtrees that an import has published. Until then none of their names could be cached.
 func (iv *invalidator) wakeAbsentWithin(now clock.Instant, roots []string) {
-	iv.stopShards()
+	iv.shards.stop()
 	isRoot := map[string]bool{}
 	for _, root := range roots {
 		isRoot[root] = true

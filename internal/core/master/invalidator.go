@@ -32,8 +32,7 @@ type invalidator struct {
 	sessions *lease.Table
 	links    *link.Table
 	stats    *Stats
-	// stopShards has them stand still, until the links have been flushed.
-	stopShards func()
+	shards   *workerSet
 
 	pending   pendingTable
 	active    []*invalidation // open, or ended since the last tick; oldest first
@@ -44,7 +43,7 @@ type invalidator struct {
 	// Any other revocation has that of its list beside it.
 	inheritedRevocations int
 
-	// While shards run, the lock guards the roster, and these. Invalidations in the table begin and end only while they are stopped.
+	// While shards run, the lock guards these. The coordinator needs it only to change them.
 	mu            sync.Mutex
 	absent        absentWatchers
 	wide          *wide.Table
@@ -110,7 +109,7 @@ func (r *ready) reset() {
 
 func newInvalidator(epoch uint64, st *state.State, sessions *lease.Table, links *link.Table, roster *pb.ProxyRoster, counts *Stats) *invalidator {
 	return &invalidator{
-		epoch: epoch, state: st, sessions: sessions, links: links, stats: counts, stopShards: func() {},
+		epoch: epoch, state: st, sessions: sessions, links: links, stats: counts, shards: &workerSet{},
 		absent: absentWatchers{byName: map[string][]shard.Read{}},
 		wide:   wide.New(roster, sessions.InheritedCacheUntil(), sessions.LongestCacheLease),
 		ledger: lease.NewLedger(epoch),
@@ -126,7 +125,7 @@ func (iv *invalidator) begin(now clock.Instant, ch *change, touches []string) (i
 		ch.command.Invalidated = touches[:0] // each is put back in its place
 	}
 	if slices.ContainsFunc(touches, state.IsRevocation) {
-		iv.stopShards()
+		iv.shards.stop()
 	}
 	held := 0 // bytes
 	for _, name := range touches {

@@ -4,8 +4,8 @@ package master
 //
 //   - A name is marked before its cachers are listed. A read that missed the mark had its interest in the state, and so is listed.
 //   - A read looks at the state and at the marks with no install in between, and a mark stays until its change is installed.
-//   - A revocation has several names, and a wide invalidation must come before later renewals on every link (C10).
-//     Both begin while the shards are stopped, and those go on only once the links are flushed.
+//   - A revocation has several names, so it begins while the shards are stopped.
+//   - A wide invalidation is sent by each link's shard, ahead of every renewal that it has yet to send (C10).
 
 import (
 	"hash/maphash"

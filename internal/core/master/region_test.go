@@ -3,6 +3,7 @@ package master_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"testing"
 	"time"
 
@@ -151,7 +152,7 @@ func (r *region) process() {
 // BenchmarkRegion is for how long a millisecond of the region workload at full size keeps the coordinator,
 // with its shards but without consensus, saves or sockets. Run it with -benchtime 3000x.
 func BenchmarkRegion(b *testing.B) {
-	r, pool := newRegion(b), workers.New(func(bool, bool) {})
+	r, pool := newRegion(b), workers.New(runtime.GOMAXPROCS(0), func(bool, bool) {})
 	mixes := []regionMix{{"keepalives", 500, 0, 0}, {"steady", 500, 50, 22}, {"burst", 500, 50, 52}, {"cold", 500, 200, 0}}
 	for _, mix := range mixes {
 		for _, count := range []int{1, pool.Shards()} {

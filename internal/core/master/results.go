@@ -13,7 +13,8 @@ type results struct {
 	referred     []arrival
 	calls        []passedCall // in the order in which they came
 	acknowledged []uint64     // the invalidations in which a cacher has been settled
-	calming      []string     // busy names
+	wideAcks     []*pb.Uplink
+	calming      []string // busy names
 	putOff       []putOffWatcher
 	interests    []*interestGroup
 	removals     []linkCall
@@ -36,13 +37,14 @@ type putOffWatcher struct {
 }
 
 func (r *results) hasWork() bool {
-	return len(r.referred)+len(r.calls)+len(r.acknowledged)+len(r.calming)+len(r.putOff)+len(r.interests)+len(r.removals)+len(r.fetches) > 0
+	return len(r.referred)+len(r.calls)+len(r.acknowledged)+len(r.wideAcks)+len(r.calming)+len(r.putOff)+len(r.interests)+len(r.removals)+len(r.fetches) > 0
 }
 
 func (r *results) add(more *results) {
 	r.referred = append(r.referred, more.referred...)
 	r.calls = append(r.calls, more.calls...)
 	r.acknowledged = append(r.acknowledged, more.acknowledged...)
+	r.wideAcks = append(r.wideAcks, more.wideAcks...)
 	r.calming = append(r.calming, more.calming...)
 	r.putOff = append(r.putOff, more.putOff...)
 	r.interests = append(r.interests, more.interests...)
@@ -57,6 +59,7 @@ func (r *results) reset() {
 	*r = results{
 		referred: emptied(r.referred), calls: emptied(r.calls), acknowledged: r.acknowledged[:0], calming: emptied(r.calming),
 		putOff: emptied(r.putOff), interests: emptied(r.interests), removals: emptied(r.removals), fetches: emptied(r.fetches),
+		wideAcks: emptied(r.wideAcks),
 	}
 }
 
@@ -75,7 +78,7 @@ func (m *Master) takeResults() {
 	m.fetches = append(m.fetches, r.fetches...)
 	for _, a := range r.referred {
 		m.referred.arrivals = append(m.referred.arrivals, a)
-		m.referred.isUrgent = m.referred.isUrgent || len(a.Calls)+len(a.Acks)+len(a.WideAcks) > 0
+		m.referred.isUrgent = m.referred.isUrgent || len(a.Calls) > 0 || a.hasAcksLeft()
 	}
 	for i, c := range r.calls {
 		m.prefetchAdmitted(r.calls, i)
@@ -83,6 +86,9 @@ func (m *Master) takeResults() {
 	}
 	slices.Sort(r.acknowledged)
 	m.proceed(m.invalidator.acknowledged(m.now, slices.Compact(r.acknowledged)))
+	for _, up := range r.wideAcks {
+		m.acknowledgeWide(up)
+	}
 	for _, name := range r.calming {
 		m.invalidator.calm(m.now, name)
 	}
@@ -126,8 +132,8 @@ func (m *Master) receive(a arrival) {
 	}
 	m.noteFirstUse(a.link)
 	if !m.invalidator.wide.HasIdentified(a.link, a.Uplink) {
-		m.workers.stopUntilFlushed()
 		m.invalidator.wide.Identify(a.link, a.Uplink)
+		m.workers.askToFlush()
 	}
 	if m.admitOrHold(a) {
 		m.serve(a)
@@ -135,7 +141,10 @@ func (m *Master) receive(a arrival) {
 }
 
 func (m *Master) serve(a arrival) {
-	m.acknowledgeWide(a.Uplink)
-	via := m.sessions.Receive(a.at, a.link, a.Uplink)
-	m.workers.all[a.link.Shard].accept(a, via)
+	w := m.workers.all[a.link.Shard]
+	if a.hasAcksLeft() {
+		w.takeAcks(a)
+		m.acknowledgeWide(a.Uplink)
+	}
+	w.accept(a, m.sessions.Receive(a.at, a.link, a.Uplink))
 }

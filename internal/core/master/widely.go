@@ -66,8 +66,11 @@ func (iv *invalidator) allows(now clock.Instant, proxy uint64) bool {
 
 // startWide is start for up to so many cachers, who are left to the proxies.
 func (iv *invalidator) startWide(now clock.Instant, name string, expiredBy clock.Instant, cachers int) *invalidation {
-	iv.stopShards() // mutant:C10-stopShards
-	started := iv.wide.Start(now, iv.ledger.NewMessage(name), iv.state.Interests.WideScope(name), expiredBy)
+	message, scope := iv.ledger.NewMessage(name), iv.state.Interests.WideScope(name)
+	iv.mu.Lock() // a KeepAlive either prolongs the wait for its proxy, or finds the invalidation queued
+	started := iv.wide.Start(now, message, scope, expiredBy)
+	iv.mu.Unlock()
+	iv.shards.askToFlush() // mutant:C10-askToFlush
 	if !started.IsOpen() {
 		return nil
 	}
@@ -81,16 +84,20 @@ func (iv *invalidator) startWide(now clock.Instant, name string, expiredBy clock
 
 // acknowledgeWide takes a proxy's word, if a batch has any, that wide invalidations wait for none of its clients.
 func (m *Master) acknowledgeWide(up *pb.Uplink) {
-	if len(up.WideAcks) > 0 {
-		m.batcher.termClock.hearReckoning(m.now, up.Reckoning, m.sessions.LongestCacheLease()) // mutant:C6-hearReckoning
-		m.proceed(m.invalidator.acknowledgeWide(m.now, up))
+	if len(up.WideAcks) == 0 {
+		return
 	}
+	m.batcher.termClock.hearReckoning(m.now, up.Reckoning, m.sessions.LongestCacheLease()) // mutant:C6-hearReckoning
+	m.proceed(m.invalidator.acknowledgeWide(m.now, up))
 }
 
 func (iv *invalidator) acknowledgeWide(now clock.Instant, up *pb.Uplink) *ready {
 	iv.ready.reset()
-	for _, ended := range iv.wide.Acknowledge(up) {
-		iv.advanceWide(now, iv.findActive(ended.Message().Id))
+	iv.mu.Lock()
+	ended := iv.wide.Acknowledge(up)
+	iv.mu.Unlock()
+	for _, inv := range ended {
+		iv.advanceWide(now, iv.findActive(inv.Message().Id))
 	}
 	return &iv.ready
 }
@@ -105,15 +112,26 @@ func (iv *invalidator) advanceWide(now clock.Instant, inv *invalidation) {
 	iv.unblock(inv)
 }
 
+// openWide returns up to one more than maxWideChecked of the wide invalidations that are open, and whether any other has ended.
+func (iv *invalidator) openWide() (open []*pb.Invalidation, anyEnded bool) {
+	iv.mu.Lock()
+	defer iv.mu.Unlock()
+	for _, inv := range iv.wide.Open() {
+		if inv.IsOpen() && len(open) <= maxWideChecked {
+			open = append(open, inv.Message())
+		}
+	}
+	return open, iv.wide.AnyEnded()
+}
+
 // withOpenWide adds to what an untracked session owes the wide invalidations that no proxy will tell it of (C5).
-func (iv *invalidator) withOpenWide(sess *state.Session, owed []*pb.Invalidation) []*pb.Invalidation {
-	open := iv.wide.Open()
+func (iv *invalidator) withOpenWide(sess *state.Session, owed, open []*pb.Invalidation) []*pb.Invalidation {
 	if len(open) > maxWideChecked {
 		return iv.ledger.Summary()
 	}
-	for _, inv := range open {
-		if inv.IsOpen() && iv.state.Interests.IsCacher(sess, inv.Message().Name) {
-			owed = append(owed, inv.Message()) // mutant:C5-withOpenWide
+	for _, message := range open {
+		if iv.state.Interests.IsCacher(sess, message.Name) {
+			owed = append(owed, message) // mutant:C5-withOpenWide
 		}
 	}
 	return owed
@@ -146,11 +164,12 @@ func (iv *invalidator) admitListing(now clock.Instant, interests int) bool {
 
 // completeUntracked adds to a renewal what is needed if the proxy does not know what the session may cache.
 func (iv *invalidator) completeUntracked(now clock.Instant, sess *state.Session, tracker uint64, r shard.Renewal) shard.Renewal {
+	open, anyEnded := iv.openWide()
 	if sess.InterestCount() > 0 {
-		r.Owed = iv.withOpenWide(sess, r.Owed)
+		r.Owed = iv.withOpenWide(sess, r.Owed, open)
 		iv.noteMoved(now)
 	}
-	if iv.wide.AnyEnded() { // mutant:C6-completeUntracked
+	if anyEnded { // mutant:C6-completeUntracked
 		r.Epoch = 0
 	}
 	if tracker != 0 {

@@ -52,6 +52,7 @@ type worker struct {
 	inbox        mailbox[mail]
 	posted       mailbox[results]
 	waiting      [2]atomic.Int64 // leases and calls that it has taken from the inbox, and not yet served
+	wakeAt       atomic.Int64    // the earliest that its thread may next be woken
 	needsAnother atomic.Bool     // turn, whether or not anything comes
 }
 
@@ -88,15 +89,19 @@ type mail struct {
 	resumed   [][]shard.Read
 	fetched   []*Fetch
 	isTurnDue bool
+	mustFlush bool
 }
 
 // An arrival is a batch from a proxy.
 type arrival struct {
 	Screened
-	link        *link.Link
-	at          clock.Instant
-	voidsCaches bool // see shard.Batch
+	link         *link.Link
+	at           clock.Instant
+	voidsCaches  bool // see shard.Batch
+	acksAreTaken bool
 }
+
+func (a *arrival) hasAcksLeft() bool { return !a.acksAreTaken && len(a.Acks)+len(a.WideAcks) > 0 }
 
 // An Answer is a batch that a shard has made on a thread of its own. It needs the same evidence as what Flush hands over.
 type Answer struct {
@@ -129,7 +134,16 @@ func (w *worker) deliver(a arrival) (isTaken bool) {
 		}
 	})
 	w.set.load.Add(int64(leases + len(a.Calls)*callLoad))
+	if w.set.isRunning.Load() && w.claimWaking(a.at) {
+		w.set.runner.Wake(w.number)
+	}
 	return isTaken
+}
+
+// claimWaking reports whether its thread may be woken now, and if so lets nobody else for a while. Any goroutine may call it.
+func (w *worker) claimWaking(now clock.Instant) bool {
+	at := w.wakeAt.Load()
+	return int64(now) >= at && w.wakeAt.CompareAndSwap(at, int64(now.Add(wakeGap)))
 }
 
 func (w *worker) hasMail() bool { return w.inbox.hasAny.Load() }
@@ -140,7 +154,6 @@ func (w *worker) hasWork() bool {
 }
 
 func (w *worker) hasLeftovers() bool { return w.isUnflushed || w.hasWork() }
-func (w *worker) hasAnything() bool  { return w.hasLeftovers() || w.hasMail() }
 
 // isBehind reports whether it has more left than the coordinator could do in passing.
 func (w *worker) isBehind() bool {
@@ -153,14 +166,7 @@ func (w *worker) takeInbox() {
 		return
 	}
 	for _, a := range in.arrivals {
-		w.now = max(w.now, a.at)
-		if via, isUsual := w.vet(a); isUsual {
-			w.accept(a, via)
-		} else {
-			a.link.Referred++
-			w.results.referred = append(w.results.referred, a)
-			w.isUnflushed = true
-		}
+		w.take(a)
 	}
 	for _, reads := range in.resumed {
 		w.shard.Resume(reads)
@@ -168,6 +174,7 @@ func (w *worker) takeInbox() {
 	for _, f := range in.fetched {
 		w.takeFetched(f)
 	}
+	w.isUnflushed = w.isUnflushed || in.mustFlush
 	if in.isTurnDue {
 		w.shard.BeginTurn()
 	}
@@ -175,12 +182,34 @@ func (w *worker) takeInbox() {
 	w.countWaiting()
 }
 
+// take takes a batch as it comes. Changes wait for its acknowledgements, so those do not wait for the rest to be referred.
+func (w *worker) take(a arrival) {
+	w.now = max(w.now, a.at)
+	isKnown := w.knowsProxy(a)
+	if isKnown && a.hasAcksLeft() {
+		a.acksAreTaken = true
+		w.takeAcks(a)
+		if len(a.WideAcks) > 0 {
+			w.results.wideAcks = append(w.results.wideAcks, a.Uplink)
+			w.isUnflushed = true
+		}
+	}
+	if isKnown {
+		if via, isUsual := w.vet(a); isUsual {
+			w.accept(a, via)
+			return
+		}
+	}
+	a.link.Referred++
+	w.results.referred = append(w.results.referred, a)
+	w.isUnflushed = true
+}
+
 // vet reports whether a batch can be served with no change to what the master knows of its proxy, and if it has
 // KeepAlives returns that proxy's streak. Any other is referred to the coordinator: see Master.receive.
 func (w *worker) vet(a arrival) (via *lease.Streak, isUsual bool) {
 	l, iv := a.link, w.reader.invalidator
-	isKnown := !l.Closed && l.UnusedSince == 0 && (l.ProxyID != 0 || a.ProxyId == 0) && iv.wide.HasIdentified(l, a.Uplink)
-	if !isKnown || a.Echo || len(a.Unread)+len(a.WideAcks) > 0 {
+	if a.Echo || len(a.Unread) > 0 {
 		return nil, false
 	}
 	if len(a.KeepAlives.GetSessions()) > 0 {
@@ -195,11 +224,21 @@ func (w *worker) vet(a arrival) (via *lease.Streak, isUsual bool) {
 	return via, true
 }
 
+func (w *worker) knowsProxy(a arrival) bool {
+	l := a.link
+	return !l.Closed && l.UnusedSince == 0 && (l.ProxyID != 0 || a.ProxyId == 0) && w.reader.invalidator.wide.HasIdentified(l, a.Uplink)
+}
+
+// takeAcks comes before the rest of a batch, so that renewals need not repeat their invalidations.
+func (w *worker) takeAcks(a arrival) {
+	w.shard.Add(shard.Batch{From: a.link, ArrivedAt: a.at, Acks: a.Acks})
+}
+
 // accept takes a batch that may be served.
 func (w *worker) accept(a arrival, via *lease.Streak) {
 	w.now = max(w.now, a.at)
 	batch := shard.Batch{
-		From: a.link, ArrivedAt: a.at, Acks: a.Acks, Via: via, Calls: a.queries, EarnsCredit: a.Reads && !a.leasesOnly,
+		From: a.link, ArrivedAt: a.at, Via: via, Calls: a.queries, EarnsCredit: a.Reads && !a.leasesOnly,
 		Tracker: a.Tracker, Tracked: a.Tracked && a.Tracker != 0, VoidsCaches: a.voidsCaches,
 	}
 	if tokens, stamps := a.KeepAlives.GetSessions(), a.KeepAlives.GetStamps(); len(tokens) == len(stamps) {

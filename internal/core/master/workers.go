@@ -45,6 +45,8 @@ type Runner interface {
 	// Start has step called for each of the shards, again and again until it reports that there is no more.
 	// Different shards may be stepped at once. It may be called again before Stop, even for a shard that has yet to finish.
 	Start(shards []int, step func(shard int) (more bool))
+	// Wake adds a shard to those, and does nothing from a Stop until the next Start. Any goroutine may call it, and it must not wait.
+	Wake(shard int)
 	// Stop ends that, whether or not there is more, and returns once no step is under way.
 	Stop()
 	// Notify is called within a step, and must not wait. It says that there are Answers to take, or results to Collect.
@@ -68,16 +70,15 @@ type workerSet struct {
 	now          atomic.Int64 // the coordinator's
 	sentBefore   atomic.Int64 // see Sent
 	roomForReads atomic.Bool
+	isRunning    atomic.Bool
 
 	load      atomic.Int64 // since the last Tick
 	lastLoad  int          // in the tick before
 	lightLoad int
 	isBehind  bool // a stop has found work undone
 
-	isRunning bool
 	ranAside  bool          // since the coordinator last took their inboxes, so their answers may be to later requests
-	mustFlush bool          // they may not run until the coordinator's links are flushed (C10)
-	wokenAt   clock.Instant // when their threads last were
+	startedAt clock.Instant // when they were last started after a stop
 	first     int           // the shard that goes first. Each does in turn, for they share budgets
 	busy      []int         // kept only for its memory
 }
@@ -103,17 +104,18 @@ func (set *workerSet) tick() { set.lastLoad = int(set.load.Swap(0)) }
 
 // stop returns once the shards stand still. They keep the work that is left.
 func (set *workerSet) stop() {
-	if set.isRunning {
+	if set.isRunning.Load() {
 		set.runner.Stop()
-		set.isRunning = false
+		set.isRunning.Store(false)
 		set.isBehind = slices.ContainsFunc(set.all, (*worker).isBehind)
 	}
 }
 
-// stopUntilFlushed is stop for a caller that may queue something which no later renewal may overtake.
-func (set *workerSet) stopUntilFlushed() {
-	set.stop()
-	set.mustFlush = true // mutant:C10-mustFlush
+// askToFlush has every shard flush soon, whether or not it has other work.
+func (set *workerSet) askToFlush() {
+	for _, w := range set.all {
+		w.inbox.put(func(in *mail) { in.mustFlush = true })
+	}
 }
 
 // those lists the shards of which something is so.
@@ -138,42 +140,46 @@ func (set *workerSet) stepAside(shard int) (more bool) {
 func (m *Master) StopShards() { m.workers.stop() }
 
 // AreShardsStopped reports whether they stand still.
-func (m *Master) AreShardsStopped() bool { return !m.workers.isRunning }
+func (m *Master) AreShardsStopped() bool { return !m.workers.isRunning.Load() }
 
 // StartShards lets the shards run beside the caller, unless their load is light. Call it after each stop, and at the end of each turn.
 func (m *Master) StartShards() {
 	set := &m.workers
 	var busy []int
 	switch {
-	case set.mustFlush:
-		return
-	case set.isRunning && m.now < set.wokenAt.Add(wakeGap):
-		return
-	case set.isRunning:
-		busy = set.those((*worker).hasMail)
+	case set.isRunning.Load():
+		if busy = set.those(func(w *worker) bool { return w.hasMail() && w.claimWaking(m.now) }); len(busy) == 0 {
+			return
+		}
 	case m.takesShardsSteps():
 		return
 	default:
 		m.serveReferred()
 		m.sessions.MakeRoom()
-		busy = set.those((*worker).hasAnything)
-	}
-	if len(busy) == 0 || set.mustFlush {
-		return
+		busy = set.those(func(w *worker) bool { return w.hasLeftovers() || w.hasMail() })
+		for _, shard := range busy {
+			set.all[shard].claimWaking(m.now)
+		}
+		set.startedAt = m.now
 	}
 	set.now.Store(int64(m.now))
-	set.isRunning, set.ranAside, set.wokenAt = true, true, m.now
+	set.isRunning.Store(true)
+	set.ranAside = true
 	set.runner.Start(busy, set.stepAside)
 }
 
 // collectAt returns when Collect should next be called, unless something happens first.
 func (m *Master) collectAt() clock.Instant {
-	set := &m.workers
-	hasLeftovers := !set.isRunning && slices.ContainsFunc(set.all, (*worker).hasLeftovers)
-	if !hasLeftovers && !m.referred.isUrgent && !slices.ContainsFunc(set.all, (*worker).hasMail) {
-		return clock.Never
+	set, at := &m.workers, clock.Never
+	if m.referred.isUrgent || !set.isRunning.Load() && slices.ContainsFunc(set.all, (*worker).hasLeftovers) {
+		at = set.startedAt.Add(wakeGap)
 	}
-	return set.wokenAt.Add(wakeGap)
+	for _, w := range set.all {
+		if w.hasMail() {
+			at = min(at, clock.Instant(w.wakeAt.Load()))
+		}
+	}
+	return at
 }
 
 // Collect takes in what has been delivered, and what the shards have left for the coordinator. It reports whether it left some.
@@ -185,7 +191,7 @@ func (m *Master) Collect(now clock.Instant) (more bool) {
 		return m.runShards(maxOwnSteps)
 	}
 	m.takeResults()
-	if m.referred.isUrgent && now >= m.workers.wokenAt.Add(wakeGap) {
+	if m.referred.isUrgent && now >= m.workers.startedAt.Add(wakeGap) {
 		m.StopShards()
 		m.serveReferred()
 	}

@@ -23,6 +23,10 @@ func (r *lazyRunner) Start(shards []int, step func(int) bool) {
 	r.shards, r.step = append(r.shards, shards...), step
 }
 
+func (r *lazyRunner) Wake(shard int) {
+	r.shards = append(r.shards, shard)
+}
+
 func (r *lazyRunner) Notify(_, _ bool) {}
 
 func (r *lazyRunner) Stop() {
@@ -227,6 +231,48 @@ func TestNoRenewalOvertakesAWideInvalidation(t *testing.T) {
 	}
 }
 
+func TestWideInvalidationNeedsNoStop(t *testing.T) {
+	r, writer, cacher := newGatheringRig(t)
+	r.wideFrom = 1
+	r.master.StopShards()
+	r.interested([]uint64{cacher}, 1)
+	r.takeOver()
+	for end := r.now.Add(2 * pb.DefaultCacheLease); r.now < end; { // the last master's proxies are unknown
+		r.now = r.now.Add(pb.Heartbeat)
+		r.keepAlive(writer, cacher)
+		r.master.Tick(r.now)
+		r.turn()
+	}
+	r.master.Tick(r.now)
+	r.renewals()
+	r.beginWrite(writer, numbered(0))
+	runShards := func() {
+		r.now = r.now.Add(time.Millisecond)
+		r.master.Collect(r.now)
+		r.master.StartShards()
+		r.runner.Stop()
+		if r.master.Collect(r.now); r.master.AreShardsStopped() {
+			t.Fatal("the shards have been stopped")
+		}
+	}
+	runShards()
+	ack := &pb.Uplink{Epoch: r.master.Epoch(), ProxyId: 1, Tracker: 1, Echo: true} // the rest of it waits for a Tick
+	for _, a := range r.master.Answers().Take(nil) {
+		for _, f := range a.Batch.Fanouts {
+			ack.WideAcks = append(ack.WideAcks, f.Invalidation.Id)
+		}
+	}
+	if len(ack.WideAcks) != 1 {
+		t.Fatalf("the shard sent %d wide invalidations", len(ack.WideAcks))
+	}
+	var ended master.Stats
+	r.master.RecordStatsIn(&ended)
+	r.master.Deliver(r.now, link, master.Screen(ack))
+	if runShards(); ended.InvalidationsEnded != 1 {
+		t.Error("its acknowledgement did not end it")
+	}
+}
+
 func TestRemovalOvertakesNoGatheredRead(t *testing.T) {
 	r, a, _ := newGatheringRig(t)
 	var forgets []*pb.Forget
@@ -236,6 +282,7 @@ func TestRemovalOvertakesNoGatheredRead(t *testing.T) {
 		r.send(a, &pb.Request{Read: &pb.Read{Name: name, Interest: 1, First: true}})
 	}
 	r.send(a, &pb.Request{Forgets: forgets[len(forgets)-1:]})
+	r.master.StopShards()
 	r.master.Receive(r.now, link, &pb.Uplink{Epoch: r.master.Epoch(), Calls: r.unsent})
 	r.unsent = nil
 	for r.master.StartShards(); r.runner.step(r.runner.shards[0]); { // the coordinator takes whatever is posted at once

@@ -52,6 +52,7 @@ func TestSumThatComesWhileTheMasterAppliesIsCounted(t *testing.T) {
 // An eagerRunner does all the shards' work as they are started.
 type eagerRunner struct{}
 
+func (eagerRunner) Wake(int)         {}
 func (eagerRunner) Stop()            {}
 func (eagerRunner) Notify(_, _ bool) {}
 

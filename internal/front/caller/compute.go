@@ -2,9 +2,9 @@ package caller
 
 import (
 	"context"
-	"runtime"
 
 	"github.com/tallowmere/bastion/internal/net/fair"
+	"github.com/tallowmere/bastion/internal/server/tuning"
 )
 
 // restFactor leaves a principal a quarter of one thread for long computations, as at the port for frames.
@@ -18,7 +18,7 @@ type cpuShare struct {
 }
 
 func newCPUShare() cpuShare {
-	return cpuShare{fair.NewDutyCycle(restFactor), fair.NewCPUScheduler(max(1, runtime.GOMAXPROCS(0)/4))}
+	return cpuShare{fair.NewDutyCycle(restFactor), fair.NewCPUScheduler(max(1, tuning.UsualThreads()/4))}
 }
 
 // Compute calls f when it is the turn of the caller whose request has this context, unless that ends first.

@@ -22,7 +22,6 @@ import (
 	"log"
 	"net"
 	"net/http"
-	"runtime"
 	"sync/atomic"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -30,6 +29,7 @@ import (
 	"github.com/tallowmere/bastion/internal/net/trust"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/server/tuning"
 )
 
 const (
@@ -90,7 +90,7 @@ type port struct {
 }
 
 func newPort(log *log.Logger, paced bool) *port {
-	threads := runtime.GOMAXPROCS(0)
+	threads := tuning.UsualThreads()
 	return &port{newWorkLimiter(threads), newWorkLimiter(threads), newWorkLimiter(threads), newCPUShare(), log, paced}
 }
 

@@ -1,12 +1,11 @@
 package replica
 
 import (
-	"runtime"
-	"syscall"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/node"
+	"github.com/tallowmere/bastion/internal/server/tuning"
 )
 
 // A cpuMeter measures how hard the process and its loop work. Its fields are totals, as of its last reading.
@@ -18,14 +17,10 @@ type cpuMeter struct {
 
 // load returns the load since the last call, given the loop's total. It is zero if that is not known.
 func (m *cpuMeter) load(now clock.Instant, loop time.Duration) node.Load {
-	var usage syscall.Rusage
-	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) != nil {
-		return node.Load{}
-	}
 	last := *m
-	*m = cpuMeter{used: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), loop: loop, at: now}
+	*m = cpuMeter{used: tuning.CPUTime(), loop: loop, at: now}
 	if last.at == 0 {
 		return node.Load{}
 	}
-	return node.Load{Period: now.Sub(last.at), Loop: loop - last.loop, CPU: m.used - last.used, Threads: runtime.GOMAXPROCS(0)}
+	return node.Load{Period: now.Sub(last.at), Loop: loop - last.loop, CPU: m.used - last.used, Threads: tuning.UsualThreads()}
 }

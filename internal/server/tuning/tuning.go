@@ -5,7 +5,6 @@ package tuning
 import (
 	"context"
 	"os"
-	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
@@ -14,10 +13,6 @@ import (
 )
 
 const (
-	// A server's work is short bursts between system calls. Given more threads
-	// than this, Go spends more on waking and spinning them than they save.
-	maxThreads = 8
-
 	// Garbage may pile up to what is made in this long, so that a busy server is seldom collecting.
 	garbageTime = 10 * time.Second
 	minGarbage  = 16 << 20
@@ -42,15 +37,16 @@ const (
 
 // A Heap is how one kind of server uses memory.
 type Heap struct {
-	huge       uint64 // so much of it gets huge pages
-	percent    int    // of what is live may always be garbage besides
-	maxGarbage uint64 // and up to this much for being busy
-	maxSpare   uint64 // or this much, if there is memory to spare
+	huge        uint64 // so much of it gets huge pages
+	percent     int    // of what is live may always be garbage besides
+	maxGarbage  uint64 // and up to this much for being busy
+	maxSpare    uint64 // or this much, if there is memory to spare
+	addsThreads bool   // when it is busy: see threads.go
 }
 
 // The heaps of the two kinds of server. Both are too large for Go's usual 100%.
 var (
-	Replica = Heap{huge: 16 << 30, percent: 25, maxGarbage: 4 << 30}
+	Replica = Heap{huge: 16 << 30, percent: 25, maxGarbage: 4 << 30, addsThreads: true}
 	Proxy   = Heap{huge: 1 << 30, percent: 75, maxGarbage: 64 << 20, maxSpare: 512 << 20}
 )
 
@@ -69,8 +65,8 @@ func Start(ctx context.Context, kind Heap) {
 	kind = kind.within(Memory())
 	ReserveHugePages(kind.huge)
 	limitGarbage(Memory())
-	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) > maxThreads {
-		runtime.GOMAXPROCS(maxThreads)
+	if os.Getenv("GOMAXPROCS") == "" {
+		startThreads(ctx, kind.addsThreads)
 	}
 	go slowSysmon(ctx)
 	if os.Getenv("GOGC") == "" {

@@ -2,7 +2,6 @@
 package workers
 
 import (
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,7 +9,7 @@ import (
 
 const (
 	// More shards than maxShards would only make their batches smaller, since the owner is then the limit.
-	maxShards = 8
+	maxShards = 10
 	// The owner spins for so long while the last steps finish. To sleep and be woken takes longer.
 	maxSpin = 300 * time.Microsecond
 	// Shards that have been behind for starvedAfter may run for as long as they were stopped, up to maxOwed. So no flood of costly entries can starve them.
@@ -27,6 +26,7 @@ type Pool struct {
 	gate     sync.RWMutex // threads hold it to read while they take steps, and the owner to write while they are stopped
 	step     func(shard int) (more bool)
 	stopping atomic.Bool
+	isClosed atomic.Bool
 
 	unfinished atomic.Uint32 // a bit for each shard
 	finished   chan struct{} // says that one has just finished
@@ -36,19 +36,24 @@ type Pool struct {
 }
 
 type thread struct {
-	wake chan struct{} // nil until it is first needed
-	busy atomic.Int64  // nanoseconds
+	wake chan struct{}
+	busy atomic.Int64 // nanoseconds
 }
 
-// New returns a pool for the threads of this process. It leaves some of them to the owner, to sockets and to disks.
-func New(notify func(hasAnswers, hasResults bool)) *Pool {
-	return newPool(min(max((runtime.GOMAXPROCS(0)+1)*5/9, 1), maxShards), notify)
+// New returns a pool for a process that has so many cores. It leaves some of them to the owner, to sockets and to disks.
+func New(cores int, notify func(hasAnswers, hasResults bool)) *Pool {
+	return newPool(min(max((cores+1)*5/9, 1), maxShards), notify)
 }
 
 func newPool(shards int, notify func(hasAnswers, hasResults bool)) *Pool {
 	p := &Pool{notify: notify, threads: make([]thread, shards), finished: make(chan struct{}, 1), stoppedAt: time.Now()}
 	p.gate.Lock()
 	p.stopping.Store(true)
+	for shard := range p.threads {
+		t := &p.threads[shard]
+		t.wake = make(chan struct{}, 1)
+		p.running.Go(func() { p.work(shard, t) })
+	}
 	return p
 }
 
@@ -74,13 +79,15 @@ func (p *Pool) Start(shards []int, step func(shard int) (more bool)) {
 		p.gate.Unlock()
 	}
 	for _, shard := range shards {
-		t := &p.threads[shard]
-		if t.wake == nil {
-			t.wake = make(chan struct{}, 1)
-			p.running.Go(func() { p.work(shard, t) })
-		}
 		p.unfinished.Or(1 << shard)
-		signal(t.wake)
+		signal(p.threads[shard].wake)
+	}
+}
+
+// Wake implements master.Runner.
+func (p *Pool) Wake(shard int) {
+	if !p.stopping.Load() {
+		signal(p.threads[shard].wake)
 	}
 }
 
@@ -93,6 +100,9 @@ func signal(wake chan<- struct{}) {
 
 func (p *Pool) work(shard int, t *thread) {
 	for range t.wake {
+		if p.isClosed.Load() {
+			return
+		}
 		if !p.gate.TryRLock() {
 			continue // the next Start wakes it again
 		}
@@ -146,10 +156,9 @@ func (p *Pool) Close() {
 	if !p.stopping.Load() {
 		p.Stop()
 	}
+	p.isClosed.Store(true) // a Wake may still be under way, so the channels stay open
 	for i := range p.threads {
-		if wake := p.threads[i].wake; wake != nil {
-			close(wake)
-		}
+		signal(p.threads[i].wake)
 	}
 	p.running.Wait()
 }

@@ -31,16 +31,14 @@ type shardRunner struct {
 	replica *replica
 	dice    *rand.Rand
 	busy    []int
-	step    func(shard int) bool
+	step    func(shard int) bool // nil while they are stopped
 }
 
 func (r *shardRunner) Start(shards []int, step func(shard int) (more bool)) {
-	for _, shard := range shards {
-		if !slices.Contains(r.busy, shard) {
-			r.busy = append(r.busy, shard)
-		}
-	}
 	r.step = step
+	for _, shard := range shards {
+		r.Wake(shard)
+	}
 	if r.stepSome(2); len(r.busy) > 0 {
 		r.replica.later(time.Duration(r.dice.IntN(1000))*time.Microsecond, func() {
 			r.replica.post(func(clock.Instant) { r.stepSome(1000) })
@@ -48,9 +46,15 @@ func (r *shardRunner) Start(shards []int, step func(shard int) (more bool)) {
 	}
 }
 
+func (r *shardRunner) Wake(shard int) {
+	if r.step != nil && !slices.Contains(r.busy, shard) {
+		r.busy = append(r.busy, shard)
+	}
+}
+
 func (r *shardRunner) Stop() {
 	r.stepSome(12)
-	r.busy = nil
+	r.busy, r.step = nil, nil
 }
 
 func (r *shardRunner) Notify(hasAnswers, _ bool) {

@@ -14,6 +14,9 @@ const (
 	bulkBytes = 512 << 10
 	// smallReply is the most that may travel in an urgent batch.
 	smallReply = 256
+	// Past usualShards, another is used only for each linksPerShard links. More would only make their batches smaller.
+	usualShards   = 5
+	linksPerShard = 6
 )
 
 // An ID names one connection from a proxy. It is never used again.
@@ -34,6 +37,8 @@ type Link struct {
 
 	// Referred counts its batches that the shard has passed to the coordinator, and has yet to get back.
 	Referred int
+
+	wide wideQueue
 
 	// The coordinator and the shard each have their own.
 	*Queue
@@ -93,9 +98,11 @@ type Table struct {
 
 // Add opens a link.
 func (t *Table) Add(id ID) *Link {
-	links := make([]int, max(t.Shards, 1))
+	links := make([]int, min(max(t.Shards, 1), max(usualShards, len(t.Open)/linksPerShard+1)))
 	for _, l := range t.Open {
-		links[l.Shard]++
+		if l.Shard < len(links) {
+			links[l.Shard]++
+		}
 	}
 	l := &Link{id: id, Shard: slices.Index(links, slices.Min(links)), Queue: &Queue{}, OfShard: &Queue{}, results: &Queue{hasResults: true}}
 	t.Open = append(t.Open, l)
@@ -186,6 +193,10 @@ func (t *Table) FlushShard(shard int, turn Turn, send func(to ID, batch *pb.Down
 			continue
 		}
 		q := l.OfShard
+		if fanouts := l.wide.take(); fanouts != nil {
+			q.endUrgentBatch()
+			q.full = slices.Insert(q.full, 0, &pb.Downlink{Fanouts: fanouts}) // mutant:C10-FlushShard
+		}
 		if turn.RoomForReads {
 			q.giveCredit(turn.Now, true)
 		}
@@ -316,9 +327,3 @@ func (c Caller) ReplyVersion(version uint64, cacheable bool) {
 
 // Fail replies with an error.
 func (c Caller) Fail(err *pb.Error) { c.Reply(&pb.Reply{Error: err}) }
-
-// SendWide implements wide.Link.
-func (l *Link) SendWide(f *pb.Fanout) {
-	out := l.UrgentBatch()
-	out.Fanouts = append(out.Fanouts, f)
-}

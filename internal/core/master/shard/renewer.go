@@ -36,7 +36,6 @@ type Renewer struct {
 	CompleteUntracked func(now clock.Instant, sess *state.Session, tracker uint64, r Renewal) Renewal
 }
 
-// unpackLeases puts a batch's acknowledgements first, so that renewals need not repeat their invalidations.
 func (s *Shard) unpackLeases(b Batch) {
 	for _, acks := range b.Acks {
 		if acks.Ack.GetEpoch() != s.renewer.Epoch { // mutant:C7-acknowledge
