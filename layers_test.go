@@ -45,7 +45,7 @@ var impure = []string{"net", "os", "sync", "sync/atomic", "context", "crypto/ran
 
 // mayLock reports whether a file is among those that a master's shards share, and so may have locks.
 func mayLock(file string) bool {
-	others := []string{"internal/core/share/pool.go", "internal/core/state/corruption.go", "internal/core/state/trailing.go"}
+	others := []string{"internal/core/share/mutex.go", "internal/core/state/corruption.go", "internal/core/state/trailing.go"}
 	return strings.HasPrefix(file, "internal/core/master/") || slices.Contains(others, file)
 }
 

@@ -11,7 +11,6 @@ package master
 // such a turn. So while others are calling, each has only a quarter of the time for this work.
 
 import (
-	"sync"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -38,7 +37,7 @@ const (
 
 // The cpuBudget accounts for each principal's expensive work, in units of cost. The coordinator and the shards share it.
 type cpuBudget struct {
-	mu      sync.Mutex
+	mu      share.Mutex
 	turn    *share.Pool
 	callers share.Recent[string]
 	time    share.Limiter[string] // by principal

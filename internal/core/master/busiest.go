@@ -2,10 +2,10 @@ package master
 
 import (
 	"math"
-	"sync"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/share"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/core/stats"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -29,7 +29,7 @@ type busiest struct {
 }
 
 type traffic struct {
-	mu                sync.Mutex // for shards, which add to it side by side
+	mu                share.Mutex // for shards, which add to it side by side
 	files, principals stats.Top
 }
 

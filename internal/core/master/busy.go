@@ -14,7 +14,6 @@ package master
 
 import (
 	"cmp"
-	"sync"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -83,7 +82,7 @@ func (h *changeHistory) noteAnswer(cacheable bool, readers int) (calms bool) {
 type fanoutBudget struct {
 	rate int // frames a second for each proxy; zero for framesPerLink
 
-	mu     sync.Mutex // for shards spend it too
+	mu     share.Mutex // for shards spend it too
 	bucket share.Bucket
 }
 

@@ -14,10 +14,10 @@ package master
 
 import (
 	"math"
-	"sync"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/share"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -34,7 +34,7 @@ const (
 type termClock struct {
 	began clock.Instant
 
-	mu     sync.Mutex
+	mu     share.Mutex
 	latest clock.Instant // the highest time at which it has been read
 	lead   time.Duration
 }

@@ -64,8 +64,10 @@ func (in *intake) take(now clock.Instant, c linkCall) {
 		from.Fail(errAdminByProxy)
 	case err != nil:
 		from.Fail(err)
-	case r.Question != nil, r.Open != nil:
+	case r.Question != nil:
 		in.passOn(c)
+	case r.Open != nil:
+		in.open(now, from, c)
 	default:
 		in.takeOfSession(now, from, c)
 	}
@@ -111,8 +113,6 @@ func (m *Master) takeCall(c passedCall) {
 	switch sess := m.state.Session(c.Session); {
 	case r.Question != nil:
 		from.Reply(m.diagnose(r.Question))
-	case r.Open != nil:
-		m.open(from, c.from.ResultCallerOf(c.Call), r.Open)
 	case c.reply != nil:
 		from.Reply(c.reply)
 	case c.change != nil:

@@ -36,6 +36,7 @@ func (rd *reader) awaitInterest(sess *state.Session, r shard.Read) bool {
 	g := rd.groupFor(sess)
 	g.reads = append(g.reads, r)
 	g.interests = append(g.interests, &pb.Interest{Session: r.Session, Name: r.Name, Number: r.Interest})
+	rd.lastGroupLen = len(g.reads)
 	g.size += interestSize(r.Name)
 	g.nameBytes += len(r.Name)
 	g.growth += state.InterestGrowth(r.Name)
@@ -49,6 +50,8 @@ func (rd *reader) groupFor(sess *state.Session) *interestGroup {
 		}
 	}
 	g := &interestGroup{principal: sess.Principal(), used: rd.state.MemoryOf(sess)}
+	g.reads = make([]shard.Read, 0, rd.lastGroupLen)
+	g.interests = make([]*pb.Interest, 0, rd.lastGroupLen)
 	rd.results.interests = append(rd.results.interests, g)
 	return g
 }

@@ -2,7 +2,6 @@ package master
 
 import (
 	"slices"
-	"sync"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/master/lease"
@@ -44,7 +43,7 @@ type invalidator struct {
 	inheritedRevocations int
 
 	// While shards run, the lock guards these. The coordinator needs it only to change them.
-	mu            sync.Mutex
+	mu            share.Mutex
 	absent        absentWatchers
 	wide          *wide.Table
 	listingBudget share.Bucket // see timePerInterest

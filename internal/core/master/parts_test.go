@@ -80,11 +80,11 @@ func TestInvalidatorReturnsChangesAtTheLastAcknowledgement(t *testing.T) {
 	expectChanges(t, "after a repeat", iv.acknowledged(start, f.ack(f.opened[1])).changes)
 
 	iv.end(start, "/f")
-	if !iv.Blocks(f.opened[0], "/f", "") {
+	if isBlocked, _ := iv.Blocks(f.opened[0], "/f", ""); !isBlocked {
 		t.Error("the name may be cached while the second change is on its way")
 	}
 	iv.end(start, "/f")
-	if iv.Blocks(f.opened[0], "/f", "") {
+	if isBlocked, _ := iv.Blocks(f.opened[0], "/f", ""); isBlocked {
 		t.Error("the name may not be cached, though both changes are applied")
 	}
 }

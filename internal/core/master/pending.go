@@ -9,11 +9,11 @@ package master
 
 import (
 	"hash/maphash"
-	"sync"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/flat"
 	"github.com/tallowmere/bastion/internal/core/master/shard"
+	"github.com/tallowmere/bastion/internal/core/share"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -27,7 +27,7 @@ type pendingTable [pendingStripes]pendingStripe
 
 // The lock of a pendingStripe guards its map, and each pendingWrite in it but for the invalidation. It is taken before any other.
 type pendingStripe struct {
-	sync.Mutex
+	share.Mutex
 	flat.Map[string, *pendingWrite]
 	_ [16]byte // to the end of its cache line
 }
@@ -48,13 +48,18 @@ func (t *pendingTable) Get(name string) *pendingWrite { return t.stripeOf(name).
 
 // blocker returns the pending name, if any, that keeps a name out of a session's cache: that name, or the
 // revocation of the session's right to it, which it has by the given list, if any (C3, A2).
-func (iv *invalidator) blocker(sess *state.Session, name, list string) string {
+// IsPending says whether the name itself has a pendingWrite.
+func (iv *invalidator) blocker(sess *state.Session, name, list string) (_ string, isPending bool) {
 	w, stripe := iv.pending.lock(name)
 	isBlocked := w.blocksCaching() // mutant:C9-blocker
 	stripe.Unlock()
 	if isBlocked {
-		return name
+		return name, true
 	}
+	return iv.pendingRevocation(sess, list), w != nil
+}
+
+func (iv *invalidator) pendingRevocation(sess *state.Session, list string) string {
 	if list == "" || !iv.IsPending(list) && iv.inheritedRevocations == 0 { // mutant:F5-blocker
 		return ""
 	}
@@ -68,7 +73,7 @@ func (iv *invalidator) blocker(sess *state.Session, name, list string) string {
 
 // lockBlocker returns the pending write of a name's blocker, and its stripe, which the caller must unlock. Both are nil if there is none.
 func (iv *invalidator) lockBlocker(sess *state.Session, name, list string) (*pendingWrite, *pendingStripe) {
-	found := iv.blocker(sess, name, list)
+	found, _ := iv.blocker(sess, name, list)
 	if found == "" {
 		return nil, nil
 	}
@@ -81,11 +86,12 @@ func (iv *invalidator) lockBlocker(sess *state.Session, name, list string) (*pen
 }
 
 // Blocks implements shard.PendingNames.
-func (iv *invalidator) Blocks(sess *state.Session, name, list string) bool {
-	return iv.blocker(sess, name, list) != ""
+func (iv *invalidator) Blocks(sess *state.Session, name, list string) (isBlocked, isPending bool) {
+	blocker, isPending := iv.blocker(sess, name, list)
+	return blocker != "", isPending
 }
 
-// IsPending implements shard.PendingNames.
+// IsPending reports whether a name has a pendingWrite.
 func (iv *invalidator) IsPending(name string) bool {
 	w, stripe := iv.pending.lock(name)
 	stripe.Unlock()

@@ -1,6 +1,8 @@
 package master
 
 import (
+	"sync/atomic"
+
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/master/feed"
 	"github.com/tallowmere/bastion/internal/core/master/lease"
@@ -30,16 +32,17 @@ type reader struct {
 	intake      *intake // takes the calls that are not queries
 	results     *results
 
-	parked      int                         // reads, wherever they are
-	answers     link.AnswerTable[*pb.Reply] // of this turn, that were expensive to make
-	deferred    share.Queue[uint64, deferredCall]
-	hadDeferred bool // the last turn had time for some
-	charged     int  // all that this reader has added to the budget, which others share
-	fetches     fetchTable
-	feeds       feed.Waiters[heldFeed]
-	unsent      feed.Unsent
-	sampler     stats.Sampler
-	lastCaller  notedCaller
+	parked       atomic.Int64                // reads, wherever they are
+	answers      link.AnswerTable[*pb.Reply] // of this turn, that were expensive to make
+	deferred     share.Queue[uint64, deferredCall]
+	hadDeferred  bool // the last turn had time for some
+	lastGroupLen int  // a guess at that of the next interestGroup
+	charged      int  // all that this reader has added to the budget, which others share
+	fetches      fetchTable
+	feeds        feed.Waiters[heldFeed]
+	unsent       feed.Unsent
+	sampler      stats.Sampler
+	lastCaller   notedCaller
 }
 
 func newReader(in *intake, diag *diagnostics, shards int) *reader {
@@ -54,7 +57,7 @@ func newReader(in *intake, diag *diagnostics, shards int) *reader {
 func (rd *reader) park(pool *share.Pool, sess *state.Session, r *shard.Read) (ok bool) {
 	r.Charge, ok = pool.Take(sess.Principal(), r.SizeVT()+zkWeight(r.ZK)+readOverhead)
 	if ok {
-		rd.parked++
+		rd.parked.Add(1)
 	}
 	return ok
 }
@@ -205,7 +208,7 @@ func (rd *reader) makeAnswer(now clock.Instant, sess *state.Session, r *shard.Re
 
 // unpark gives back what a parked read was charged.
 func (rd *reader) unpark(r *shard.Read) {
-	rd.parked--
+	rd.parked.Add(-1)
 	r.Charge.Release()
 }
 

@@ -63,8 +63,8 @@ func (r *results) reset() {
 	}
 }
 
-// takeResults acts on all that the shards have posted. They may be running.
-func (m *Master) takeResults() {
+// pullResults adds what the shards have posted to the coordinator's own results, and sets the referred batches apart.
+func (m *Master) pullResults() {
 	r := &m.results
 	for _, w := range m.workers.all {
 		if w.posted.take(&m.posted) {
@@ -72,14 +72,21 @@ func (m *Master) takeResults() {
 			m.posted.reset()
 		}
 	}
-	m.diag.stats.Renewals += r.renewals
-	m.diag.stats.Reads += r.reads
-	m.diag.stats.HeldWrites += r.heldWrites
-	m.fetches = append(m.fetches, r.fetches...)
 	for _, a := range r.referred {
 		m.referred.arrivals = append(m.referred.arrivals, a)
 		m.referred.isUrgent = m.referred.isUrgent || len(a.Calls) > 0 || a.hasAcksLeft()
 	}
+	r.referred = emptied(r.referred)
+}
+
+// takeResults acts on all that the shards have posted. They may be running.
+func (m *Master) takeResults() {
+	m.pullResults()
+	r := &m.results
+	m.diag.stats.Renewals += r.renewals
+	m.diag.stats.Reads += r.reads
+	m.diag.stats.HeldWrites += r.heldWrites
+	m.fetches = append(m.fetches, r.fetches...)
 	for i, c := range r.calls {
 		m.prefetchAdmitted(r.calls, i)
 		m.takeCall(c)

@@ -50,13 +50,17 @@ func (m *Master) RecordStatsIn(s *Stats) {
 	m.invalidator.stats = s
 }
 
-// Backlog takes constant time. It stops the shards, which also brings the Stats up to date.
+// Backlog takes constant time. Unless the shards are running, it also brings the Stats up to date.
 func (m *Master) Backlog() Backlog {
-	m.gather()
+	if m.AreShardsStopped() {
+		m.gather()
+	}
 	p, parked := m.admission.pools, 0
 	for _, w := range m.workers.all {
-		parked += w.reader.parked
+		parked += int(w.reader.parked.Load())
 	}
+	m.admission.mu.Lock()
+	defer m.admission.mu.Unlock()
 	return Backlog{len(m.invalidator.active), m.admission.changes.Len(), parked, p.changes.Used(), p.reserve.Used(), p.reads.Used(), p.fetches.Used()}
 }
 

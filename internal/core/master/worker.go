@@ -2,13 +2,13 @@ package master
 
 import (
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/master/lease"
 	"github.com/tallowmere/bastion/internal/core/master/link"
 	"github.com/tallowmere/bastion/internal/core/master/shard"
+	"github.com/tallowmere/bastion/internal/core/share"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -58,7 +58,7 @@ type worker struct {
 
 // A mailbox passes a T from some goroutines to another.
 type mailbox[T any] struct {
-	mu     sync.Mutex
+	mu     share.Mutex
 	items  T
 	hasAny atomic.Bool
 }

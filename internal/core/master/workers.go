@@ -200,13 +200,19 @@ func (m *Master) Collect(now clock.Instant) (more bool) {
 
 // gather stops the shards, and leaves nothing that has been delivered between them and the coordinator.
 func (m *Master) gather() {
+	m.gatherBatches()
+	m.takeResults()
+}
+
+// gatherBatches is gather, but leaves the shards' other results for takeResults, which needs no stop.
+func (m *Master) gatherBatches() {
 	m.StopShards()
 	m.workers.ranAside = false
 	for _, w := range m.workers.all {
 		w.takeInbox()
 		w.postResults()
 	}
-	m.takeResults()
+	m.pullResults()
 	m.serveReferred()
 }
 

@@ -33,9 +33,6 @@ type Metrics struct {
 // Metrics takes constant time.
 func (n *Node) Metrics(now clock.Instant) Metrics {
 	status := n.consensus.Status(now)
-	if n.master != nil {
-		n.master.StopShards()
-	}
 	v := Metrics{Term: status.Term, ElectionsWon: n.electionsWon, Size: n.state.Size(), Stats: n.masterStats, Disagreements: n.audits.disagreements}
 	v.Planned, v.Unplanned = n.state.Planned()
 	v.AwaitsVouch = status.AwaitsVouch && n.halted == nil

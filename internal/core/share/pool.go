@@ -3,8 +3,6 @@
 // safe for concurrent use. internal/budget/README.md lists what is divided.
 package share
 
-import "sync"
-
 // Fits is the rule of every pool. It reports whether a principal may take n
 // more from a pool of the given size, of which used is taken, held by itself.
 //
@@ -23,7 +21,7 @@ func Fits(size, used, held, n int) bool {
 type Pool struct {
 	size     int
 	isShared bool
-	mu       sync.Mutex         // taken only if it is shared
+	mu       Mutex              // taken only if it is shared
 	used     int                // the sum of all holders' held
 	holders  map[string]*holder // by principal; each holds more than zero
 }

@@ -14,6 +14,8 @@ const (
 	bulkBytes = 512 << 10
 	// smallReply is the most that may travel in an urgent batch.
 	smallReply = 256
+	// The table of a turn with up to maxKeptAnswers is used again.
+	maxKeptAnswers = 50
 	// Past usualShards, another is used only for each linksPerShard links. More would only make their batches smaller.
 	usualShards   = 5
 	linksPerShard = 6
@@ -223,9 +225,12 @@ func (q *Queue) flush(to ID, turn *Turn, send func(to ID, batch *pb.Downlink)) {
 		}
 		clear(batches)
 	}
+	hadManyAnswers := len(q.answers) > maxKeptAnswers
 	q.full = q.full[:0]
 	q.bulk = q.bulk[:0]
-	q.answers = nil
+	if clear(q.answers); hadManyAnswers { // to clear a map takes time for all that it has ever held
+		q.answers = nil
+	}
 }
 
 // Invalidate adds a session to the invalidation's one message for this proxy.

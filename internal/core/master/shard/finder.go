@@ -9,9 +9,8 @@ import (
 // pendingNames is a read-only view of the names that have changes on their way.
 type pendingNames interface {
 	// Blocks reports whether a change keeps a name out of the cache of a session, which may read it by the given list, if any.
-	Blocks(sess *state.Session, name, list string) bool
-	// IsPending reports whether the coordinator keeps anything of the name, if only its history.
-	IsPending(name string) bool
+	// IsPending says whether the coordinator keeps anything of the name, if only its history.
+	Blocks(sess *state.Session, name, list string) (isBlocked, isPending bool)
 }
 
 // A Finder works out what a session may be told of a name. It writes only to itself, so each shard has one.
@@ -41,7 +40,6 @@ func (fd *Finder) Find(sess *state.Session, r *Read, f *Finding) {
 	f.Found = fd.state.Lookup(r.Name)
 	fd.permitRead(sess, r.Name, f)
 	f.Cacheable = f.Refusal == nil && mayCache(sess, r.Interest, f)
-	f.IsPending = fd.pending.IsPending(r.Name)
 }
 
 // MayParkFirst reports whether a session has the right to a new interest, without a look at the name itself.
@@ -56,7 +54,7 @@ func (fd *Finder) MayParkFirst(sess *state.Session, r *Read) bool {
 // It also finds whether a change keeps the answer out of the session's cache (C3, A2).
 func (fd *Finder) permitRead(sess *state.Session, name string, f *Finding) {
 	f.List, f.Refusal = fd.state.Access.PermitRead(sess, f.Found) // mutant:A1-permitRead
-	f.Blocked = fd.pending.Blocks(sess, name, f.List)
+	f.Blocked, f.IsPending = fd.pending.Blocks(sess, name, f.List)
 }
 
 // mayCache is the one place where leave to cache is given, to a session that has the right to read.
