@@ -50,9 +50,7 @@ func newPool(shards int, notify func(hasAnswers, hasResults bool)) *Pool {
 	p.gate.Lock()
 	p.stopping.Store(true)
 	for shard := range p.threads {
-		t := &p.threads[shard]
-		t.wake = make(chan struct{}, 1)
-		p.running.Go(func() { p.work(shard, t) })
+		p.threads[shard].wake = make(chan struct{}, 1)
 	}
 	return p
 }
@@ -71,6 +69,11 @@ func (p *Pool) Busy() []time.Duration {
 
 // Start implements master.Runner.
 func (p *Pool) Start(shards []int, step func(shard int) (more bool)) {
+	if p.step == nil {
+		for shard := range p.threads {
+			p.running.Go(func() { p.work(shard, &p.threads[shard]) })
+		}
+	}
 	if p.stopping.Load() {
 		p.step = step
 		p.owedUntil = time.Now().Add(min(time.Since(p.stoppedAt), maxOwed))
