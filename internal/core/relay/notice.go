@@ -18,7 +18,9 @@ const (
 	// Notice is counted from when an acknowledgement arrives, which is a few milliseconds after its cacher was told.
 	// So it is shorter by the time for this many, and a fan-out of no more has none.
 	cachersWithoutNotice = 1536
-	maxNotice            = 250 * time.Millisecond
+	maxNotice            = time.Second
+	// A fan-out that has lasted so long is past its slow start, and its own pace says more than the last one's.
+	timedAfter = 40 * time.Millisecond
 	// firstTimePerCacher is about the least that any machine takes.
 	firstTimePerCacher = 4 * time.Microsecond
 )
@@ -32,10 +34,14 @@ type noticePolicy struct {
 // FixNotice is for tests with few clients: unless it is zero, every cacher of a wide invalidation is given so much.
 func (r *Relay) FixNotice(notice time.Duration) { r.notice.fixed = min(notice, maxNotice) }
 
-// length returns the notice for a cacher after whom so many have yet to be told.
-func (p *noticePolicy) length(untold int) time.Duration {
+// length returns the notice for the next cacher, given how many have been told in what time, and how many have yet to be.
+func (p *noticePolicy) length(told int, took time.Duration, untold int) time.Duration {
+	each := cmp.Or(p.timePerCacher, firstTimePerCacher)
+	if took >= timedAfter && told >= cachersWithoutNotice/2 {
+		each = took / time.Duration(told)
+	}
 	cachers := time.Duration(max(untold-cachersWithoutNotice, 0))
-	return cmp.Or(p.fixed, min(cachers*cmp.Or(p.timePerCacher, firstTimePerCacher), maxNotice))
+	return cmp.Or(p.fixed, min(cachers*each, maxNotice))
 }
 
 // noteTold takes the time in which so many were told. One that was slow by chance at most doubles the estimate.
@@ -48,7 +54,8 @@ func (p *noticePolicy) noteTold(cachers int, took time.Duration) {
 // tellInTurn tells the ith of all of an invalidation's cachers.
 func (r *Relay) tellInTurn(w *wideInvalidation, cachers []*wideCacher, i int) {
 	if i%fanoutPart == 0 && !w.message().All {
-		w.frame = &pb.ServerFrame{Invalidations: w.frame.Invalidations, Notice: int64(r.notice.length(len(cachers) - i))}
+		notice := r.notice.length(i, r.latest.Sub(w.began), len(cachers)-i)
+		w.frame = &pb.ServerFrame{Invalidations: w.frame.Invalidations, Notice: int64(notice)}
 	}
 	prefetchCachers(cachers, i)
 	r.tell(cachers[i])

@@ -81,7 +81,22 @@ func TestNoticeLastsUntilAboutTheEndOfTheFanout(t *testing.T) {
 	if time.Duration(first) != beyond*firstTimePerCacher || last != 0 {
 		t.Errorf("the first was given %d ns, and the last %d", first, last)
 	}
-	if next := f.notice.length(clients); next != 2*time.Duration(first) {
+	if next := f.notice.length(0, 0, clients); next != 2*time.Duration(first) {
 		t.Errorf("after one slow fan-out the first is given %v", next)
+	}
+}
+
+func TestNoticeFollowsAFanoutThatIsSlowerThanTheLast(t *testing.T) {
+	const clients, perCacher = 4 * cachersWithoutNotice, 100 * time.Microsecond
+	f := newFleet(t, clients)
+	f.invalidate(1, "/f")
+	for c := range ClientID(clients) {
+		f.FanOut(f.time)
+		f.time = f.time.Add(perCacher)
+		f.acknowledge(c+1, 1)
+	}
+	got, left := time.Duration(f.heard[clients/2][0].Notice), clients/2*perCacher
+	if got < left/3 || got > left {
+		t.Errorf("with %v to go, a cacher was given %v", left, got)
 	}
 }
