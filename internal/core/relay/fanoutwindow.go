@@ -1,12 +1,13 @@
 package relay
 
 // A frame and the client's reply pass through the same queues as any call and its answer. So the time between the two, less
-// what the network takes, is what a fan-out is costing other calls. The window grows while that is short, and shrinks while
+// what it usually is, is what a fan-out is costing other calls. The window grows while that is short, and shrinks while
 // it is long, as LEDBAT's does (RFC 6817). A fan-out thus takes all the capacity that is spare, wherever the bottleneck is.
 //
 // Invalidations are acknowledged anyway. Answers are not, so one in every few asks for a receipt, which counts for them all.
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -32,7 +33,12 @@ type fanoutWindow struct {
 
 	uncounted int // answers since the last that asked for a receipt
 
-	sending *lane // in which frames count too, if any
+	usual        usualDelay // of all clients, for a lane that has yet to learn its own
+	unheardTicks int        // for which frames have been out, and no client has replied
+
+	// Of the frames that are being sent.
+	sending    *lane // in which they count too, if any
+	isUnqueued bool  // no fan-out is ahead of them
 }
 
 // A timedFrame is the frame whose reply a window awaits from one client.
@@ -41,8 +47,8 @@ type timedFrame struct {
 	tick   uint64
 	frames int // how many it stands for; zero if there is none
 
-	lane     *lane // may be nil
-	wasLeast bool  // the window was, when it was sent
+	lane        *lane // may be nil
+	wasUnqueued bool
 }
 
 func (w *fanoutWindow) size() int     { return minWindow + int(w.extra) }
@@ -56,7 +62,7 @@ func (w *fanoutWindow) awaitReply(now clock.Instant, c *client, frames int) bool
 	if w.isOut(c.timed) {
 		return false
 	}
-	c.timed = timedFrame{sentAt: now, tick: w.ticks, frames: frames, lane: w.sending, wasLeast: w.extra < fanoutPart}
+	c.timed = timedFrame{sentAt: now, tick: w.ticks, frames: frames, lane: w.sending, wasUnqueued: w.isUnqueued}
 	if w.sending != nil {
 		w.sending.out += frames
 	}
@@ -85,8 +91,14 @@ func (w *fanoutWindow) noteReply(now clock.Instant, c *client) {
 		return
 	}
 	c.timed = timedFrame{}
-	delay := c.lane.distance.discount(max(now.Sub(p.sentAt)-c.roundTrip, 0), p.wasLeast)
-	growth := max(1-float64(delay)/float64(targetDelay), -0.5)
+	w.unheardTicks = 0
+	delay := max(now.Sub(p.sentAt)-c.roundTrip, 0)
+	if p.wasUnqueued {
+		c.lane.usual.note(delay)
+		w.usual.note(delay)
+	}
+	queued := max(delay-cmp.Or(c.lane.usual, w.usual).mean, 0)
+	growth := max(1-float64(queued)/float64(targetDelay), -0.5)
 	if isInUse := 2*w.out >= w.size(); isInUse || growth < 0 {
 		w.extra = max(w.extra+growth*float64(p.frames), 0)
 	}
@@ -99,9 +111,16 @@ func (w *fanoutWindow) noteReply(now clock.Instant, c *client) {
 	}
 }
 
+// isBlind reports whether no reply has come for so long that the window says nothing of any queue.
+func (w *fanoutWindow) isBlind() bool { return w.unheardTicks >= silentTicks }
+
 // tick forgets the silent. While no fan-out waits it also forgets the window's size, for the load may change.
 func (w *fanoutWindow) tick(isIdle bool) {
 	w.ticks++
+	w.unheardTicks++
+	if w.out == 0 {
+		w.unheardTicks = 0
+	}
 	oldest := &w.outByTick[w.ticks%silentTicks]
 	w.out -= *oldest
 	*oldest = 0

@@ -5,10 +5,7 @@ package relay
 // Lanes take turns at the shared window, and one whose clients reply promptly also earns room of its own.
 // A queue that all share makes all replies late, and then no lane earns any.
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
 // A lane has one principal's fan-outs of news. An invalidation that is for several principals goes in its first client's.
 type lane struct {
@@ -21,7 +18,7 @@ type lane struct {
 	out    int
 	usedAt uint64 // the tick of its last frame
 
-	distance distance
+	usual usualDelay
 }
 
 // mayGoAlone rounds up, since even the promptest replies earn a little less than their frames.
@@ -43,22 +40,16 @@ func (l *lane) noteReply(frames int, growth float64) {
 	l.out = max(l.out-frames, 0)
 }
 
-// A distance is the delay that all of a principal's replies have had, even while the shared window was at its least.
-type distance struct {
-	least    time.Duration
-	unqueued int // replies to frames that were sent in the least window, up to fanoutPart
+// A usualDelay is how long a principal's clients lately took to reply while no fan-out was in their way.
+// It is a mean, since on busy machines the least delay is far below the usual one.
+type usualDelay struct {
+	mean    time.Duration
+	samples int // up to fanoutPart
 }
 
-// discount takes a reply's delay, and returns the part of it that may be a queue's.
-func (d *distance) discount(delay time.Duration, wasLeast bool) time.Duration {
-	d.least = min(d.least, delay)
-	if d.unqueued == fanoutPart {
-		return delay - d.least
-	}
-	if wasLeast {
-		d.unqueued++
-	}
-	return delay
+func (u *usualDelay) note(delay time.Duration) {
+	u.samples = min(u.samples+1, fanoutPart)
+	u.mean += (delay - u.mean) / time.Duration(u.samples)
 }
 
 // lanes has those of the principals that are connected.
@@ -67,7 +58,7 @@ type lanes map[string]*lane
 func (ls lanes) add(c *client) {
 	name := c.principal.GetName()
 	if ls[name] == nil {
-		ls[name] = &lane{distance: distance{least: math.MaxInt64}}
+		ls[name] = &lane{}
 	}
 	c.lane = ls[name]
 	c.lane.clients++

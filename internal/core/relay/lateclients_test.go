@@ -7,7 +7,6 @@ import (
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 // A lateFleet's clients acknowledge after delays that the kernel does not know of. Nothing else is slow.
@@ -154,22 +153,37 @@ func TestLanesKeepASharedQueueShort(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAnswersAreNotPacedIfEachWatcherHasItsOwnPrincipal(t *testing.T) {
-	err := publishThroughBottleneck(t, 2000, 2000, 0)
-	knownbug.Expect(t, func() error { return err })
+func TestAnswersArePacedThoughEachWatcherHasItsOwnPrincipal(t *testing.T) {
+	if err := publishThroughBottleneck(t, 2000, 2000, 0); err != nil {
+		t.Error(err)
+	}
 }
 
-func TestKnownIssueFewPromptClientsHideTheirPrincipalsDistance(t *testing.T) {
+func TestFewPromptClientsDoNotHideTheirPrincipalsDistance(t *testing.T) {
 	const clients = 15_000
 	f := newLateFleet(t, clients, 0, mostlyLate)
 	f.startTelling(1, clients)
-	took := f.runUntilTold(clients)
-	knownbug.Expect(t, func() error {
-		if took > 12*mostlyLate(1) {
-			return fmt.Errorf("it took %v", took)
+	if took := f.runUntilTold(clients); took > 12*mostlyLate(1) {
+		t.Errorf("it took %v", took)
+	}
+}
+
+// Each client's machine is busy with work of its own, whatever the proxy sends.
+func TestDelayThatWasThereBeforeIsNotTheFanoutsDoing(t *testing.T) {
+	const clients, mostDelay = 15_000, 30 * time.Millisecond
+	delay := func(id ClientID) time.Duration { return time.Duration(id*7%31) * time.Millisecond }
+	for _, principals := range []ClientID{1, clients} {
+		f := newLateFleet(t, 0, 0, delay)
+		f.out = f.fleet
+		for id := range ClientID(clients) {
+			f.open(id+1, fmt.Sprint("p", id%principals))
 		}
-		return nil
-	})
+		f.out = f
+		f.startTelling(1, clients)
+		if took := f.runUntilTold(clients); took > 12*mostDelay {
+			t.Errorf("with %d principals it took %v", principals, took)
+		}
+	}
 }
 
 func (b *bottleneck) answerInBatches() {

@@ -118,7 +118,7 @@ func TestSilentClientsDoNotHoldUpAFanout(t *testing.T) {
 	all := newBottleneck(t, clients, perFrame, 0)
 	all.isSilent = func(ClientID) bool { return true }
 	all.invalidate(1, "/f")
-	if took := all.run(clients); took > (clients/fanoutPart+2)*10*time.Millisecond {
+	if took := all.run(clients); took > (clients/128+2)*10*time.Millisecond {
 		t.Errorf("with all silent it took %v", took)
 	}
 }
