@@ -291,6 +291,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [wide](wide.md) | proxies find a popular name's cachers, acknowledge for them and share their reads |
 | [notice](notice.md) | what a watcher costs, and caches that serve until the last cacher has been told |
 | [fanout-window](fanout-window.md) | a fan-out paced by the delay that it causes, workers that put calls first, and why it is still no quicker than etcd's |
+| [fanout-collapse](fanout-collapse.md) | why the fifth publish was slow, a window that discounts the usual delay, and the least that a frame costs |
 | [edge-frames](edge-frames.md) | half the allocations for a call, and why proxies send no fewer batches |
 | [late-renewals](late-renewals.md) | a late renewal says what was missed, and the client keeps the rest of its cache |
 | [region-machines](region-machines.md) | `region` on many machines: what gives way, and the mends |

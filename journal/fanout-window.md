@@ -134,7 +134,7 @@ With fifty principals at one bottleneck the times are as they were (400 ms for e
 
 We first gave the own window to each fan-out ("relay: give each fan-out a window of its own"). Each then needed a turn before it could earn anything, and so waited behind all of a tenant's new ones.
 
-Still open, in [KNOWN_ISSUES.md](../KNOWN_ISSUES.md#long-waits): the fourth row, and that answers are not paced when each watcher has its own principal, since each call is then the asker of a shared read. The second was so before lanes too.
+[Mended since](fanout-collapse.md), with other rules in place of the last two: the fourth row, and that answers are not paced when each watcher has its own principal, since each call is then the asker of a shared read. The second was so before lanes too.
 A fan-out for several principals goes in its first client's lane, so late cachers of a shared file can slow that lane while it lasts. The 1.8 s does not follow a cache lease that is set shorter.
 
 A watcher's deferred answer comes exactly once when the link to the same master is lost and made again, as after a failover; each has a test. A client's frames in the inbox all reach the relay, in order, before its disconnect (`proxy/inbox_test.go`; it does not go through the poller).
