@@ -19,7 +19,7 @@ const (
 	// The shards share maxFetches that may be under way, but each may have leastFetches.
 	maxFetches   = 16
 	leastFetches = 4
-	fetchFiles   = 32
+	fetchFiles   = 64
 	// fetchCost makes principals take turns, whatever the sizes of their files.
 	fetchCost = 4 << 10
 	// fetchedOverhead is what it takes to keep a file, beyond its contents.

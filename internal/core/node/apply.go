@@ -115,7 +115,7 @@ func (n *Node) install(now clock.Instant, e, next consensus.Entry) (in installat
 	}
 	n.master.Installed(now, in.outcomes)
 	isLast := next.Data == nil
-	if isLast && !n.saves.wantsState(now) { // a save cannot be taken beside the Planner
+	if isLast && !n.saveComesFirst(now) {
 		n.startPlan(e.Term)
 	}
 	n.master.StartShards()

@@ -13,12 +13,15 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// A Planner lends a thread to one job at a time. Only the coordinator calls Start, IsDone and Wait.
+// From settledAside times the Planner's LeastBytes, the last entry is settled on a thread of its own. That is half the work of creating a file.
+const settledAside = 8
+
+// A Planner lends threads to one job at a time. Only the coordinator calls Start, IsDone and Wait.
 type Planner interface {
 	// LeastBytes returns the size of the smallest entry that is worth a job.
 	LeastBytes() int
-	// Start begins a job. When that is done, the caller of the Node must call Process.
-	Start(job func())
+	// Start begins a job, whose parts may run side by side. When all are done, the caller of the Node must call Process.
+	Start(parts ...func())
 	IsDone() bool
 	// Wait returns once the job is done.
 	Wait()
@@ -75,14 +78,23 @@ func (c *ConsensusStage) hasEntryToPlan() bool {
 // startPlan is for a master's oldest entry in flight.
 func (n *Node) startPlan(term uint64) {
 	batch, size := n.master.OldestInFlight()
-	if batch == nil || n.cfg.Planner == nil || size < n.cfg.Planner.LeastBytes() {
+	if batch == nil || n.cfg.Planner == nil {
+		return
+	}
+	leastBytes := n.cfg.Planner.LeastBytes()
+	if size < leastBytes {
 		return
 	}
 	st, ahead := n.state, &n.ahead
 	*ahead = planAhead{hasJob: true, batch: batch, sum: st.Sum()}
+	plan := func() { ahead.plan = st.Plan(term, batch) }
+	if size/settledAside >= leastBytes {
+		n.cfg.Planner.Start(plan, st.Settle)
+		return
+	}
 	n.cfg.Planner.Start(func() {
 		st.Settle()
-		ahead.plan = st.Plan(term, batch)
+		plan()
 	})
 }
 

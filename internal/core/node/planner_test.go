@@ -16,7 +16,12 @@ type sleepyPlanner struct {
 func (p *sleepyPlanner) LeastBytes() int { return 0 }
 func (p *sleepyPlanner) IsDone() bool    { return p.job == nil }
 
-func (p *sleepyPlanner) Start(job func()) {
+func (p *sleepyPlanner) Start(parts ...func()) {
+	job := func() {
+		for _, part := range parts {
+			part()
+		}
+	}
 	p.job = job
 	p.jobs++
 }

@@ -17,9 +17,9 @@ type Planner struct {
 }
 
 type plannerJob struct {
-	do      func()
-	isTaken atomic.Bool
-	done    chan struct{}
+	parts       []func()
+	taken, left atomic.Int32
+	done        chan struct{}
 }
 
 // NewPlanner returns one that calls whenDone after each job, on any goroutine.
@@ -29,22 +29,30 @@ func NewPlanner(whenDone func()) *Planner { return &Planner{whenDone: whenDone} 
 func (p *Planner) LeastBytes() int { return leastPlanned }
 
 // Start implements node.Planner.
-func (p *Planner) Start(do func()) {
-	job := &plannerJob{do: do, done: make(chan struct{})}
+func (p *Planner) Start(parts ...func()) {
+	job := &plannerJob{parts: parts, done: make(chan struct{})}
+	job.left.Store(int32(len(parts)))
 	p.job = job
-	p.goroutines.Go(func() {
-		began := time.Now()
-		job.run()
-		p.busy.Add(int64(time.Since(began)))
-		p.whenDone()
-	})
+	for range parts {
+		p.goroutines.Go(func() {
+			began := time.Now()
+			if isLast := job.run(); isLast {
+				p.busy.Add(int64(time.Since(began)))
+				p.whenDone()
+			}
+		})
+	}
 }
 
-func (j *plannerJob) run() {
-	if !j.isTaken.Swap(true) {
-		j.do()
-		close(j.done)
+// run does the parts that nobody has begun, and reports whether that has finished the job.
+func (j *plannerJob) run() (isLast bool) {
+	for next := j.taken.Add(1) - 1; int(next) < len(j.parts); next = j.taken.Add(1) - 1 {
+		j.parts[next]()
+		if isLast = j.left.Add(-1) == 0; isLast {
+			close(j.done)
+		}
 	}
+	return isLast
 }
 
 // IsDone implements node.Planner.
@@ -57,13 +65,13 @@ func (p *Planner) IsDone() bool {
 	}
 }
 
-// Wait implements node.Planner. It does the job itself if the thread has yet to wake.
+// Wait implements node.Planner. It does any part itself whose thread has yet to wake.
 func (p *Planner) Wait() {
 	p.job.run()
 	<-p.job.done
 }
 
-// Busy returns for how long its thread has run.
+// Busy returns for how long its jobs have run on its threads.
 func (p *Planner) Busy() time.Duration { return time.Duration(p.busy.Load()) }
 
 // Close waits for any job, and ends the goroutines.

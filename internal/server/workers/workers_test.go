@@ -57,3 +57,13 @@ func TestShardsThatAreBehindHaveHalfTheTimeOfASaturatedOwner(t *testing.T) {
 		p.Close()
 	})
 }
+
+func TestPartsOfAJobRunSideBySideAndEndItOnce(t *testing.T) {
+	ended, met := make(chan bool, 2), make(chan bool)
+	p := NewPlanner(func() { ended <- true })
+	p.Start(func() { met <- true }, func() { <-met })
+	<-ended
+	if p.Close(); !p.IsDone() || len(ended) > 0 {
+		t.Errorf("done: %t, and it ended %d more times", p.IsDone(), len(ended))
+	}
+}

@@ -96,8 +96,13 @@ func (s *stages) LeastBytes() int {
 	return 0
 }
 
-func (s *stages) Start(job func()) {
-	s.job = job
+func (s *stages) Start(parts ...func()) {
+	s.dice.Shuffle(len(parts), func(i, j int) { parts[i], parts[j] = parts[j], parts[i] })
+	s.job = func() {
+		for _, part := range parts {
+			part()
+		}
+	}
 	s.replica.reach(PlannedAhead)
 	if s.dice.IntN(2) == 0 {
 		s.Wait()
