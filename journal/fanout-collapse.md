@@ -24,7 +24,7 @@ Eight publishes a second apart, on 32 cores of the slower kind. One run each, an
 The window took all delay beyond the least round trip for a queue of its own making. On a machine that is busy with other work every reply is over the target of 4 ms, so the window stayed at its least, which is 3,200 frames a second.
 Meanwhile each client that had been told missed on every read, since notice ended after 250 ms. Those misses are not paced. In `fanout` they are ten times the frames that the window was holding back, and kept the delay up.
 
-- **The window now discounts the usual delay:** the mean for frames that had no fan-out ahead of them. That replaces the least delay of a principal, and the rule that news is due in 1.8 s.
+- **The window now discounts the usual delay:** the mean for frames that had no fan-out ahead of them. That replaces the least delay of a principal.
 - **Notice follows the fan-out's own pace,** once that has lasted 40 ms, and may be a second. Its price is that a cacher who is told early and acknowledges late can delay the write by as much.
 - **After 100 ms with no reply at all, six parts go in each tick.** The window then knows of no queue. `TestSilentClientsDoNotHoldUpAFanout` has its first limit again, which had been made four times as long.
 - **A watcher's answer for which nobody else waits is paced,** though its read could have been shared. Before, a fleet with a principal for each machine was not paced at all.
@@ -36,7 +36,10 @@ Meanwhile each client that had been told missed on every read, since notice ende
 | `dd304136` | 3,230, 1,946, 1,941, 2,332 | 0.68 | 1,002 |
 | after | 978, 774, 665, 481 | 0.91 | 282 |
 
-In a simulated relay, 15,000 clients of which 49 in 50 are 80 ms late are told in 471 ms, and not 1,810. The first try took its samples from a whole part of 32 frames, which wait for one another, and a bottleneck's queue was then just over its limit. It takes eight.
+In a simulated relay, 15,000 clients of which 49 in 50 are 80 ms late are told in 431 ms, and not 1,810. The first try took its samples from a whole part of 32 frames, which wait for one another, and a bottleneck's queue was then just over its limit. It takes four; the runs here took eight.
+
+**A mistake: we also deleted the rule that news is due in 1.8 s,** and the runs on this page are without it. Then `region` at 0.04 overloaded five cores, with a publish every 7 s and at times a still lower least rate, and some watchers heard nothing for a minute.
+We believe that news came faster than the least rate took it away. The rule is back, with a test of its own.
 
 ## `region`
 

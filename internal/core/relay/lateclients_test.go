@@ -92,6 +92,20 @@ func TestLateClientsAreAllToldWithinACacheLease(t *testing.T) {
 	}
 }
 
+func TestClientsThatBecomeLateAreAllToldWithinACacheLease(t *testing.T) {
+	const clients = 15_000
+	f := newLateFleet(t, clients, 0, func(id ClientID) time.Duration {
+		if id <= firstFrames {
+			return 0
+		}
+		return mostlyLate(id)
+	})
+	f.startTelling(1, clients)
+	if took := f.runUntilTold(clients); took >= cacheLease {
+		t.Errorf("it took %v", took)
+	}
+}
+
 func TestOnePrincipalsLateAcknowledgementsDoNotSlowAnothersFanouts(t *testing.T) {
 	const tenants, others = 10_000, 5000
 	for _, fanouts := range []ClientID{1, 50} {
