@@ -31,7 +31,7 @@ type Scan func(visit func(key, value []byte) error) error
 func CheckRecords(scan Scan) (sum uint64, err error) {
 	c := recordChecker{rest: New(), accounts: newAccountTable(nil, nil), locksInNodes: map[uint64]uint64{}, unread: map[string]bool{}}
 	err = scan(func(key, value []byte) error { return inRecord(asString(key), c.add(asString(key), value)) })
-	for pass := uint64(0); pass < interestPasses && c.hasPages && err == nil; pass++ {
+	for pass := 0; pass < interestPasses && c.hasPages && err == nil; pass++ {
 		err = c.addInterests(scan, pass)
 	}
 	if err == nil && len(c.unread) > 0 {
@@ -191,10 +191,14 @@ func (c *recordChecker) addClaim(position uint64, r *pb.ClaimRecord) error {
 	return c.checkSession(r.Token)
 }
 
-func (c *recordChecker) addInterests(scan Scan, pass uint64) error {
-	replay := interestReplay{numbers: map[uint64]map[uint64]uint64{}}
-	for i := pass; i < uint64(len(c.tokens)); i += interestPasses {
-		replay.numbers[c.tokens[i]] = map[uint64]uint64{}
+func (c *recordChecker) addInterests(scan Scan, pass int) error {
+	tokens := c.tokens[len(c.tokens)*pass/interestPasses : len(c.tokens)*(pass+1)/interestPasses]
+	replay := interestReplay{numbers: make(map[uint64]map[uint64]uint64, len(tokens))}
+	for _, token := range tokens {
+		replay.numbers[token] = map[uint64]uint64{}
+	}
+	if len(tokens) > 0 {
+		replay.first, replay.last = tokens[0], tokens[len(tokens)-1]
 	}
 	if err := scan(replay.addRecord); err != nil && !errors.Is(err, errPastInterests) {
 		return err
@@ -209,8 +213,9 @@ func (c *recordChecker) addInterests(scan Scan, pass uint64) error {
 
 // An interestReplay follows the interest log for some sessions, as reduceEvents does.
 type interestReplay struct {
-	nameHashes []uint64                     // of all the names that the log has had, in order
-	numbers    map[uint64]map[uint64]uint64 // by token and the name's hash
+	nameHashes  []uint64                     // of all the names that the log has had, in order
+	numbers     map[uint64]map[uint64]uint64 // by token and the name's hash
+	first, last uint64                       // of those tokens, which spares most events a search
 }
 
 func (r *interestReplay) addRecord(key, value []byte) error {
@@ -232,6 +237,9 @@ func (r *interestReplay) addEvent(e loggedEvent) {
 	if e.name != "" {
 		r.nameHashes = append(r.nameHashes, xxhash.Sum64String(e.name))
 		e.namesBack = 1
+	}
+	if e.token < r.first || e.token > r.last {
+		return
 	}
 	numbers, names := r.numbers[e.token], uint64(len(r.nameHashes))
 	switch {
