@@ -21,9 +21,10 @@ import (
 )
 
 var (
-	regionScale = flag.Float64("scale", 0.1, "the size of BenchmarkKinds' cell: 1 is a million sessions and ten million names")
-	plansApart  = flag.Bool("apart", false, "whether it plans on another thread, as a large master does")
-	perEntry    = flag.Int("per-entry", 128, "how many changes it puts in an entry")
+	regionScale  = flag.Float64("scale", 0.1, "the size of BenchmarkKinds' cell: 1 is a million sessions and ten million names")
+	plansApart   = flag.Bool("apart", false, "whether it plans on another thread, as a large master does")
+	settlesApart = flag.Bool("settle-apart", false, "whether it settles beside the next plan, as a master does after a large entry")
+	perEntry     = flag.Int("per-entry", 128, "how many changes it puts in an entry")
 )
 
 const (
@@ -352,9 +353,18 @@ func (r *region) timed(entries []*pb.Batch, lap func(steps ...string)) {
 		var plan *state.Plan
 		r.onPlanner(func() {
 			lap()
-			r.Settle()
+			var isSettled atomic.Bool
+			if *settlesApart {
+				go func() { r.Settle(); isSettled.Store(true) }()
+			} else {
+				r.Settle()
+				isSettled.Store(true)
+			}
 			lap("settle", "applier")
 			plan = r.Plan(0, b)
+			for !isSettled.Load() {
+				continue
+			}
 			lap("plan", "applier")
 		})
 		lap()
