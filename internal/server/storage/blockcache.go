@@ -6,37 +6,35 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// maxMemTables is more than a database has at once, unless Views keep them for long.
-const maxMemTables = 16
+// blockCacheBytes is for filters, indexes and keys: blobvalue.go keeps most values out. Pebble
+// divides a cache of under 32 MiB in only four, whatever the threads, and so each part has room for a filter.
+const blockCacheBytes = 24 << 20
 
 // A blockCache keeps the same room for blocks, however many memtables there are. Pebble takes those out of its cache, the
 // ones that are being flushed or that Views keep too. A busy store was so left with none, and read whole filters for each key.
-// So Pebble is given room for many, and this reserves what they do not take.
 type blockCache struct {
-	cache      *pebble.Cache
-	forTables  int64 // the room for memtables
-	mu         sync.Mutex
-	reserved   int64
-	endReserve func()
+	cache *pebble.Cache
+
+	mu       sync.Mutex
+	added    int64
+	takeBack func()
 }
 
 // open takes the options that Pebble is about to be opened with. The caller must then Unref their cache.
 func (c *blockCache) open(o *pebble.Options) {
-	c.forTables = maxMemTables * int64(o.MemTableSize)
-	c.cache = pebble.NewCache(c.forTables + blockCacheBytes)
-	c.endReserve = func() {}
-	c.fit(0)
+	c.cache = pebble.NewCache(blockCacheBytes)
+	c.takeBack = func() {}
 	o.Cache = c.cache
 }
 
-// fit takes the bytes of the memtables.
+// fit gives the cache back the bytes of the memtables, by a reservation that is negative.
 func (c *blockCache) fit(memTables int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if spare := max(c.forTables-memTables, 0); spare != c.reserved {
-		c.endReserve() // first, or the cache would be emptied
-		c.endReserve = c.cache.Reserve(int(spare))
-		c.reserved = spare
+	if memTables != c.added {
+		defer c.takeBack() // last, or the cache would be emptied
+		c.takeBack = c.cache.Reserve(-int(memTables))
+		c.added = memTables
 	}
 }
 

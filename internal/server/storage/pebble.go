@@ -19,8 +19,6 @@ const (
 	writeBackPause = 8 * time.Millisecond
 )
 
-const blockCacheBytes = 32 << 20
-
 // writeBackPauseAt halves the pause for each so many flushes that await compaction. At a
 // fixed pace they would pile up for as long as a burst lasts, and every read must look through them all.
 func writeBackPauseAt(topLevelDepth int) time.Duration {
@@ -39,7 +37,6 @@ func pebbleOptions(opts Options, latch *failureLatch, pause func()) *pebble.Opti
 		ReadOnly:           opts.readOnly,
 		DisableWAL:         true,
 		MemTableSize:       uint64(memTable),
-		CacheSize:          2*memTable + blockCacheBytes, // see blockCache
 		MaxOpenFiles:       500,
 
 		// Pebble's own stalls never end if the disk fails, so database.save holds writers back instead.
