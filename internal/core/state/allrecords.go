@@ -106,7 +106,7 @@ func (e *exporter) markLocks() {
 		e.changes.mark(lockKey(path))
 		for _, c := range slices.Concat(l.holders.head(l.holders.len), l.waiters.head(l.waiters.len)) {
 			if l.split {
-				e.Locks.claims.changed[claimKey{path, c.position}] = c.record()
+				e.Locks.claims.noteChanged(c)
 			}
 			e.count(1)
 		}

@@ -174,7 +174,7 @@ type Changes struct {
 	records   []changedRecord // a key may come again, and then the later counts
 	nodes     []changedNode   // likewise
 	interests interestLog
-	claims    map[claimKey]*pb.ClaimRecord
+	claims    []changedClaim
 
 	Events Events // what happened in between
 }

@@ -4,8 +4,6 @@ import (
 	"iter"
 
 	"github.com/google/btree"
-
-	"github.com/tallowmere/bastion/internal/pb"
 )
 
 // A lock may have any number of claims, and a session thousands. The types here
@@ -118,8 +116,8 @@ type claimIndex struct {
 	grants     roster[uint64]    // the keys of granted
 	ofSessions roster[[2]uint64] // the token and ID of each claim that is in its session's claims
 
-	// changed has the claims' own records that changed since TakeChanges; nil stands for one that has gone.
-	changed map[claimKey]*pb.ClaimRecord
+	// changed has the claims' own records that changed since TakeChanges. One may come again, and then the later counts.
+	changed []changedClaim
 }
 
 func newClaimIndex() claimIndex {
@@ -129,7 +127,6 @@ func newClaimIndex() claimIndex {
 		grantable:  btree.NewOrderedG[string](32),
 		grants:     newRoster[uint64](),
 		ofSessions: newRoster[[2]uint64](),
-		changed:    map[claimKey]*pb.ClaimRecord{},
 	}
 }
 

@@ -46,8 +46,11 @@ func (k claimKey) String() string {
 	return string(binary.BigEndian.AppendUint64([]byte(lockKey(k.path)+positionSeparator), k.position))
 }
 
-// markLock notes that a lock's record must be saved. Call it before any change to the lock or its claims.
+// markLock notes that a lock's record must be saved, unless that has only its generation. Call it before any change to the lock or its claims.
 func (lt *LockTable) markLock(l *lock) {
+	if l.split && len(l.path) <= longLockPath {
+		return
+	}
 	lt.changes.mark(lockKey(l.path))
 	if len(l.path) > longLockPath && lt.meta.version >= lockInNodeVersion {
 		l.joinsNode = true
@@ -79,15 +82,27 @@ func (lt *LockTable) migrateRecord(path string) {
 func (lt *LockTable) markClaim(l *lock, c *Claim) {
 	lt.reseal(c)
 	if l.split {
-		lt.claims.changed[claimKey{l.path, c.position}] = c.record()
+		lt.claims.noteChanged(c)
 	}
+}
+
+// A changedClaim stands for a claim's own record.
+type changedClaim struct {
+	claim  Claim // a copy, out of its queue
+	isGone bool
+}
+
+func (x *claimIndex) noteChanged(c *Claim) {
+	changed := changedClaim{claim: *c}
+	changed.claim.prev, changed.claim.next = nil, nil
+	x.changed = append(x.changed, changed)
 }
 
 func (lt *LockTable) markClaimGone(l *lock, c *Claim) {
 	lt.sum -= c.sum
 	c.sum = 0
 	if l.split {
-		lt.claims.changed[claimKey{l.path, c.position}] = nil
+		lt.claims.changed = append(lt.claims.changed, changedClaim{Claim{path: l.path, position: c.position}, true})
 	}
 }
 
@@ -98,14 +113,14 @@ func (lt *LockTable) reseal(c *Claim) {
 }
 
 // changedClaims turns what markClaim and markClaimGone noted into records.
-func changedClaims(changed map[claimKey]*pb.ClaimRecord) []changedRecord {
-	records := make([]changedRecord, 0, len(changed))
-	for key, value := range changed {
-		r := changedRecord{key: key.String()}
-		if value != nil {
-			r.value = value
+func changedClaims(changed []changedClaim) []changedRecord {
+	records := make([]changedRecord, len(changed))
+	for i := range changed {
+		c := &changed[i].claim
+		records[i].key = claimKey{c.path, c.position}.String()
+		if !changed[i].isGone {
+			records[i].value = c.record()
 		}
-		records = append(records, r)
 	}
 	return records
 }
@@ -242,8 +257,8 @@ func (lt *LockTable) restoreClaim(l *lock, position uint64, r *pb.ClaimRecord) e
 }
 
 // takeChangedClaims returns what markClaim and markClaimGone have noted since it was last called.
-func (lt *LockTable) takeChangedClaims() map[claimKey]*pb.ClaimRecord {
+func (lt *LockTable) takeChangedClaims() []changedClaim {
 	changed := lt.claims.changed
-	lt.claims.changed = map[claimKey]*pb.ClaimRecord{}
+	lt.claims.changed = make([]changedClaim, 0, min(len(changed), maxKeptRoom))
 	return changed
 }
