@@ -28,8 +28,6 @@ func init() {
 			edit("S1-gathered", "f.buf.Flush, ", "")},
 		{"S1", "a value that is read past the cache is not checked", catcher{"storage", "TestDamagedValueIsFoundByEveryKindOfRead"},
 			edit("S1-lent", " || !isSoundBlock(r.buffer)", "")},
-		{"P3", "a lock that passes to a waiter is saved with its old generation", catcher{"state", "TestSumIsTheSameHoweverAReplicaSavesAndRestarts"},
-			skip("P3-saved-generation")},
 		{"S3", "pages that stay in the cache are believed", noHole,
 			edit("S3-copy", "!gone", "!gone && false")},
 		{"S3", "the log stays in its folder", catcher{"storage", "TestLogKeepsItsNamesAfterAFailedSyncWithoutAJournal"},

@@ -228,7 +228,6 @@ func (lt *LockTable) grant(l *lock, c *Claim) {
 	c.tag = digest(c.Token, c.number)
 	if l.holders.len == 0 {
 		lt.setGeneration(l, c.number)
-		lt.changes.mark(lockKey(l.path)) // mutant:P3-saved-generation
 	}
 	l.holders.push(c)
 	lt.claims.addGrant(c)

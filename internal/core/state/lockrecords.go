@@ -46,11 +46,8 @@ func (k claimKey) String() string {
 	return string(binary.BigEndian.AppendUint64([]byte(lockKey(k.path)+positionSeparator), k.position))
 }
 
-// markLock notes that a lock's record must be saved, unless that has only its generation. Call it before any change to the lock or its claims.
+// markLock notes that a lock's record must be saved. Call it before any change to the lock or its claims.
 func (lt *LockTable) markLock(l *lock) {
-	if l.split && len(l.path) <= longLockPath {
-		return
-	}
 	lt.changes.mark(lockKey(l.path))
 	if len(l.path) > longLockPath && lt.meta.version >= lockInNodeVersion {
 		l.joinsNode = true
