@@ -299,6 +299,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [shards](shards.md) | a master on many cores: phases, against shards that run freely |
 | [region-on-one-machine](region-on-one-machine.md) | a quarter of a region on 32 cores, and what would break at ten million sessions |
 | [packed](packed.md) | a million sessions on 32 cores, with no sockets: what that costs, what it leaves out, and how `1c4515cb` does |
+| [packed-drivers](packed-drivers.md) | why packed drivers stalled in collections, what a session keeps, and what limits a run at scale 1 |
 | [zookeeper-model](zookeeper-model.md) | ZooKeeper's nodes as files with children, invalidation without prediction, and the comparison with a real one |
 | [zookeeper-front](zookeeper-front.md) | ZooKeeper's port: one call at a time, events merged by zxid, and a lease that the server counts |
 | [zookeeper-pongs-in-order](zookeeper-pongs-in-order.md) | pings that wait their turn, what that costs a short timeout, and the lease of a client that is not read |

@@ -128,6 +128,8 @@ The master's profile is from the run before, for 10 s before any fault. Its coor
 
 ## What to do next
 
+[Packed drivers that do not stall](packed-drivers.md) went on from here.
+
 1. Lessen the live heap, which sets both the collector's cost and the length of its stalls. The driver's own records of watches and working sets are about a fifth of it.
 2. Try 20 drivers of three proxies (`--shards 20`), so that each collection is half as long. It was not tried.
 3. The checker took 90 s for scale 1. Why it once took five minutes for 14 million answers is still not traced; it does look at every name that a directory ever had, for each version of its listing.
