@@ -319,6 +319,10 @@ type PeerMessage struct {
 	SupportsVersion7 bool `protobuf:"varint,173,opt,name=supports_version7,json=supportsVersion7,proto3" json:"supports_version7,omitempty"`
 	// On APPEND_REPLY and HEARTBEAT_REPLY: the sender has dropped its state and log, and has yet to reach its floor.
 	Refilling bool `protobuf:"varint,200,opt,name=refilling,proto3" json:"refilling,omitempty"`
+	// In a snapshot's header, from version 4 of the protocol: the stream comes in segments, and this random number names it.
+	Transfer uint64 `protobuf:"fixed64,201,opt,name=transfer,proto3" json:"transfer,omitempty"`
+	// Likewise: the connection is to go on with that transfer, which an earlier one began.
+	Resumes bool `protobuf:"varint,202,opt,name=resumes,proto3" json:"resumes,omitempty"`
 	// Only on an otherwise empty message, from the replica that was called: once, and again when it has learned more.
 	Former *PeerFormer `protobuf:"bytes,190,opt,name=former,proto3" json:"former,omitempty"`
 	// Likewise.
@@ -763,6 +767,20 @@ func (x *PeerMessage) GetSupportsVersion7() bool {
 func (x *PeerMessage) GetRefilling() bool {
 	if x != nil {
 		return x.Refilling
+	}
+	return false
+}
+
+func (x *PeerMessage) GetTransfer() uint64 {
+	if x != nil {
+		return x.Transfer
+	}
+	return 0
+}
+
+func (x *PeerMessage) GetResumes() bool {
+	if x != nil {
+		return x.Resumes
 	}
 	return false
 }
@@ -2070,7 +2088,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\n" +
-	"bastion.v1\x1a\vframe.proto\x1a\tlog.proto\x1a\x0equestion.proto\x1a\rrequest.proto\"\xc2\x13\n" +
+	"bastion.v1\x1a\vframe.proto\x1a\tlog.proto\x1a\x0equestion.proto\x1a\rrequest.proto\"\xfa\x13\n" +
 	"\vPeerMessage\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.bastion.v1.PeerMessage.KindR\x04kind\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -2143,7 +2161,9 @@ const file_peer_proto_rawDesc = "" +
 	"\rmajority_trip\x18\xab\x01 \x01(\x03R\fmajorityTrip\x124\n" +
 	"\bsilences\x18\xac\x01 \x03(\v2\x17.bastion.v1.PeerSilenceR\bsilences\x12,\n" +
 	"\x11supports_version7\x18\xad\x01 \x01(\bR\x10supportsVersion7\x12\x1d\n" +
-	"\trefilling\x18\xc8\x01 \x01(\bR\trefilling\x12/\n" +
+	"\trefilling\x18\xc8\x01 \x01(\bR\trefilling\x12\x1b\n" +
+	"\btransfer\x18\xc9\x01 \x01(\x06R\btransfer\x12\x19\n" +
+	"\aresumes\x18\xca\x01 \x01(\bR\aresumes\x12/\n" +
 	"\x06former\x18\xbe\x01 \x01(\v2\x16.bastion.v1.PeerFormerR\x06former\x12-\n" +
 	"\x04slow\x18\xbf\x01 \x01(\v2\x18.bastion.v1.SlowEvidenceR\x04slow\x12.\n" +
 	"\x06digest\x18e \x01(\v2\x16.bastion.v1.PeerDigestR\x06digest\x122\n" +

@@ -24,6 +24,8 @@ var refillMutants = []mutant{
 	{"refill", "the master goes by what a follower has dropped", catcher{"consensus", "TestMasterForgetsWhatAFollowerHasDropped"}, never("refill-match")},
 	{"refill", "the store is dropped before the empty log is synced", refillPower, edit("refill-sync", "dw.disk.log.Sync()", "error(nil)")},
 	{"refill", "a read of the empty store is taken for damage", catcher{"node", "TestReadOfADroppedStoreIsNoDamage"}, skip("refill-fetches")},
+	{"S4", "a resumed snapshot repeats what had arrived", catcher{"replica", "TestSegmentsArriveOnceAndInOrderOverConnectionsThatBreak"}, skip("S4-resume")},
+	{"P10", "a snapshot fills its link's queue", catcher{"replica", "TestSnapshotFillsANarrowLinkButNotItsQueue"}, never("P10-delayWindow")},
 	{"V4", "a state in doubt is dropped before its snapshot has come", catcher{"node", "TestStateInDoubtIsKeptUntilASnapshotIsWhole"}, edit("V4-mayDrop", "!n.inDoubt()", "true")},
 	{"V1", "a follower keeps a floor in a cell of version 7", catcher{"node", "TestOnlyACellThatKeepsFloorsLetsAFollowerDrop"}, never("V1-sendSnapshot")},
 }

@@ -131,3 +131,21 @@ func Inspect(cfg Config) (consensus.Disk, error) {
 	found, _, err := d.load()
 	return found, errors.Join(err, d.unload(), d.dir.Close())
 }
+
+// SnapshotBytes returns how many bytes of snapshots have come.
+func (r *Replica) SnapshotBytes() uint64 { return r.snapshots.received.Load() }
+
+// BreakSnapshotAfter closes the connection on which a snapshot is coming, if so many bytes have come.
+// It returns the number that names the transfer, or zero, and the bytes so far.
+func (r *Replica) BreakSnapshotAfter(bytes uint64) (transfer, received uint64) {
+	r.snapshots.mu.Lock()
+	defer r.snapshots.mu.Unlock()
+	s := r.snapshots.current
+	if s == nil || r.SnapshotBytes() < bytes {
+		return 0, 0
+	}
+	s.segments.mu.Lock()
+	defer s.segments.mu.Unlock()
+	s.segments.replace(nil)
+	return s.transfer, r.SnapshotBytes()
+}

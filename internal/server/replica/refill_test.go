@@ -128,3 +128,30 @@ func TestPowerCutAtEverySyncOfADropAndARefill(t *testing.T) {
 		t.Errorf("none of %d power cuts found the state dropped", len(survivors))
 	}
 }
+
+func TestSnapshotWhoseConnectionBreaksIsResumed(t *testing.T) {
+	ctx, cell, c := startWith(t, 3, replica.Config{LogBytes: 64 << 10, ElectionTimeout: time.Second})
+	must(t, cell.Replicas[2].Close())
+	for i := range 200 {
+		_, err := c.Write(ctx, fmt.Sprint("/", i), make([]byte, 200<<10))
+		must(t, err)
+	}
+	_, err := c.Write(ctx, "/filler", make([]byte, 200<<10))
+	must(t, err)
+	must(t, cell.Restart(2))
+	r := cell.Replicas[2]
+	transfers, breaks := map[uint64]bool{}, 0
+	for lastAt := uint64(0); breaks < 3; time.Sleep(time.Millisecond) {
+		must(t, ctx.Err())
+		if transfer, at := r.BreakSnapshotAfter(lastAt + 1<<20); transfer != 0 {
+			transfers[transfer], lastAt = true, at
+			breaks++
+		} else if stored, _ := r.Stored([]byte(nodeKind + "/filler")); stored != nil {
+			break
+		}
+	}
+	awaitFiller(ctx, t, r)
+	if received := r.SnapshotBytes(); len(transfers) != 1 || received > 201*(200<<10)+1<<20 {
+		t.Errorf("%d breaks took %d transfers and %d bytes", breaks, len(transfers), received)
+	}
+}

@@ -63,7 +63,7 @@ func (r *Replica) checkStoreSoon() {
 	}
 }
 
-// A canceller lets storeStreams end a check, which keeps old files as a stream does.
+// A canceller lets storeStreams end a snapshot, or a check, which keeps old files too.
 type canceller struct{ cancel context.CancelFunc }
 
 func (c *canceller) Close() error {
@@ -174,22 +174,17 @@ func ownDamage(err error) error {
 	return err
 }
 
-// refuseCorruptSnapshot lets the sender finish, since it reads nothing until then.
+// refuseCorruptSnapshot lets the sender go on until it reads that, which may be at its end.
 func refuseCorruptSnapshot(conn io.ReadWriter) {
 	if _, err := conn.Write([]byte{snapshotCorrupt}); err == nil {
 		_, _ = io.Copy(io.Discard, conn)
 	}
 }
 
-// awaitVerdict returns nil if the receiver of a snapshot has taken it.
-func (r *Replica) awaitVerdict(conn io.ReadCloser, sent *storage.View) error {
-	var verdict [1]byte
-	if _, err := io.ReadFull(conn, verdict[:]); err != nil || verdict[0] != snapshotCorrupt {
-		return err
-	}
-	_ = conn.Close() // so that the receiver is free for another sender
+// checkRefusedSnapshot says whose fault it is that the receiver found a snapshot corrupt.
+func (r *Replica) checkRefusedSnapshot(sent *storage.View) error {
 	if _, err := checkRecords(r.ctx, sent); err != nil {
 		return err
 	}
-	return errors.New("it found the snapshot corrupt, but this replica's store is sound; look at its memory")
+	return fmt.Errorf("%w, but this replica's store is sound; look at its memory", errSnapshotCorrupt)
 }

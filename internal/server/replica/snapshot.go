@@ -7,10 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"runtime"
 	"sync"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/consensus"
@@ -24,11 +27,21 @@ import (
 )
 
 // A snapshot has a connection of its own, so that it delays no other message.
-// The sender writes a header and then its store, and one of these bytes comes back.
+// The sender writes a header and then its store, and these bytes come back.
 const (
 	snapshotCorrupt = 0 // its records do not add up: see selfcheck.go
 	snapshotOffered = 1 // it is on the receiver's disk, and has been offered to its node
 	snapshotGoesOn  = 2 // and another byte will follow: see delegate.go
+
+	// These are only for one that comes in segments: see segments.go.
+	snapshotAccepted = 3 // and eight bytes follow, with the count of segments that have come
+	snapshotTaken    = 4 // one more has
+	snapshotRefused  = 5
+)
+
+var (
+	errSnapshotRefused = errors.New("it has refused the snapshot, or given it up")
+	errSnapshotCorrupt = errors.New("it found the snapshot corrupt")
 )
 
 const snapshotRate = 256 << 20 // bytes a second
@@ -76,12 +89,12 @@ func (r *Replica) snapshotFailed(what, peer string, err error) {
 }
 
 func (r *Replica) streamSnapshot(to *pb.Address, header *pb.PeerMessage) error {
-	nc, err := r.peers.entries.Caller.Call(r.ctx, to, pb.Hello_SNAPSHOT)
+	ctx, cancel := context.WithCancel(r.ctx)
+	defer cancel() // which closes each connection
+	conn, protocol, err := r.callForSnapshot(ctx, to)
 	if err != nil {
 		return err
 	}
-	defer nc.Close()
-	defer context.AfterFunc(r.ctx, func() { _ = nc.Close() })()
 	view, err := r.disk.store.View()
 	if err != nil {
 		return err
@@ -90,16 +103,72 @@ func (r *Replica) streamSnapshot(to *pb.Address, header *pb.PeerMessage) error {
 	if view.Index < header.Index {
 		return fmt.Errorf("this replica's store ends at index %d, but the master's log begins after %d", view.Index, header.Index)
 	}
-	defer r.streams.add(nc)()
+	defer r.streams.add(&canceller{cancel})()
 
-	conn := wire.WithIdleTimeout(nc)
+	header = proto.CloneOf(header)
+	if protocol >= segmentsProtocol {
+		header.Transfer = rand.Uint64() | 1
+	}
 	if err := wire.WriteMessage(conn, header); err != nil {
 		return err
 	}
+	if header.Transfer == 0 {
+		err = r.sendWhole(conn, view)
+	} else {
+		header.Resumes = true
+		err = r.sendInSegments(ctx, conn, view, func() (io.ReadWriteCloser, error) {
+			conn, _, err := r.callForSnapshot(ctx, to)
+			if err == nil {
+				err = wire.WriteMessage(conn, header)
+			}
+			return conn, err
+		})
+	}
+	if errors.Is(err, errSnapshotCorrupt) {
+		cancel() // so that the receiver is free for another sender
+		return r.checkRefusedSnapshot(view)
+	}
+	return err
+}
+
+// callForSnapshot returns a connection that is closed when ctx ends.
+func (r *Replica) callForSnapshot(ctx context.Context, to *pb.Address) (conn net.Conn, protocol uint32, _ error) {
+	nc, protocol, err := r.peers.entries.Caller.CallAndAgree(ctx, to, pb.Hello_SNAPSHOT)
+	if err != nil {
+		return nil, 0, err
+	}
+	context.AfterFunc(ctx, func() { _ = nc.Close() })
+	return wire.WithIdleTimeout(nc), protocol, nil
+}
+
+// sendWhole is for a receiver of release 1c4515cb.
+func (r *Replica) sendWhole(conn io.ReadWriter, view *storage.View) error {
 	if err := r.writeSnapshot(conn, view); err != nil {
 		return err
 	}
-	return r.awaitVerdict(conn, view)
+	word, err := readWord(conn)
+	return cmp.Or(err, verdictOf(word))
+}
+
+func (r *Replica) sendInSegments(ctx context.Context, conn io.ReadWriteCloser, view *storage.View, redial func() (io.ReadWriteCloser, error)) error {
+	segments, err := newSegmentWriter(ctx, conn, redial)
+	if err == nil {
+		err = r.writeSnapshot(segments, view)
+	}
+	if err == nil {
+		err = segments.awaitVerdict()
+	}
+	return err
+}
+
+func verdictOf(word byte) error {
+	switch word {
+	case snapshotOffered:
+		return nil
+	case snapshotCorrupt:
+		return errSnapshotCorrupt
+	}
+	return errSnapshotRefused
 }
 
 // writeSnapshot does not finish a snapshot or backup of a state that has fallen into doubt since it began (V4).
@@ -129,12 +198,24 @@ func (r *Replica) receiveSnapshot(nc net.Conn, from string) {
 		if isFromMaster && r.cell.Load() != 0 {
 			r.sendDelegatedSnapshot(conn, header)
 		}
+	case header.Resumes:
+		if released := r.snapshots.resume(from, header.Transfer, conn); released != nil {
+			<-released
+		} else {
+			_, _ = conn.Write([]byte{snapshotRefused}) // if that fails, the sender gives up later
+		}
 	case isFromMaster, r.memberAddress(from) != nil:
-		r.takeSnapshot(&incomingSnapshot{Conn: conn, term: header.Term, fromFollower: !isFromMaster}, header, from)
+		incoming := &incomingSnapshot{Conn: conn, term: header.Term, sender: from, fromFollower: !isFromMaster, transfer: header.Transfer}
+		if header.Transfer != 0 {
+			incoming.segments = newSegmentReader(r.ctx, conn)
+			incoming.Conn = incoming.segments
+		}
+		r.takeSnapshot(incoming, header, from)
 	}
 }
 
 func (r *Replica) takeSnapshot(conn *incomingSnapshot, header *pb.PeerMessage, from string) {
+	defer conn.Conn.Close()
 	if r.watch.refusesSnapshot() || !r.snapshots.admit(clock.Now(), conn) {
 		return
 	}

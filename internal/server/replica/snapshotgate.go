@@ -2,8 +2,9 @@ package replica
 
 import (
 	"errors"
-	"net"
+	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -20,7 +21,12 @@ var errSlowSnapshot = errors.New("it came too slowly from a follower, so the mas
 // An incomingSnapshot is a connection that knows how far its sender lags. Only the time
 // spent waiting for bytes counts, so a slow receiver does not blame the sender.
 type incomingSnapshot struct {
-	net.Conn
+	Conn     io.ReadWriteCloser
+	segments *segmentReader // that same one, or nil if the sender's release has none
+	sender   string
+	transfer uint64
+	received *atomic.Uint64 // the gate's
+
 	// restarts counts the transfers just before this one that gave way though they were moving. The next sender's link
 	// may be no wider, so each leaves a sixteenth of slowSnapshotRate, and doubles slowSnapshotAfter.
 	restarts int
@@ -40,8 +46,11 @@ func (s *incomingSnapshot) Read(p []byte) (int, error) {
 	s.beginRead(clock.Now())
 	n, err := s.Conn.Read(p)
 	s.endRead(clock.Now(), n)
+	s.received.Add(uint64(n))
 	return n, err
 }
+
+func (s *incomingSnapshot) Write(p []byte) (int, error) { return s.Conn.Write(p) }
 
 func (s *incomingSnapshot) beginRead(now clock.Instant) {
 	s.mu.Lock()
@@ -53,7 +62,8 @@ func (s *incomingSnapshot) endRead(now clock.Instant, bytes int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	allowed := time.Duration(bytes) * time.Second / (slowSnapshotRate >> (4 * s.restarts))
-	s.lag = max(s.lag+now.Sub(s.waitingSince)-allowed, 0)
+	waited := min(now.Sub(s.waitingSince), allowed+slowSnapshotAfter/2) // one interruption does not make a link slow
+	s.lag = max(s.lag+waited-allowed, 0)
 	s.waitingSince = 0
 }
 
@@ -79,10 +89,12 @@ type snapshotGate struct {
 	current   *incomingSnapshot // nil while none is coming
 	notBefore clock.Instant
 	restarts  int // for the next transfer
+
+	received atomic.Uint64 // bytes, of all transfers so far
 }
 
 // admit refuses a second sender, who tries again. The first goes on through a change of master,
-// unless it is slow: it may be cut off, and would keep us waiting.
+// unless it is slow or broken: it may be cut off, and would keep us waiting.
 func (g *snapshotGate) admit(now clock.Instant, s *incomingSnapshot) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -90,6 +102,7 @@ func (g *snapshotGate) admit(now clock.Instant, s *incomingSnapshot) bool {
 	case now < g.notBefore:
 	case g.current == nil:
 		g.current = s
+		s.received = &g.received
 		s.restarts = g.restarts
 		g.restarts = 0
 	case s.term >= g.current.term:
@@ -100,6 +113,9 @@ func (g *snapshotGate) admit(now clock.Instant, s *incomingSnapshot) bool {
 
 func (g *snapshotGate) displaceIfSlow(now clock.Instant) {
 	isSlow, isMoving := g.current.judge(now)
+	if segments := g.current.segments; segments != nil && segments.isBroken() {
+		isSlow, isMoving = true, false
+	}
 	if !isSlow {
 		return
 	}
@@ -107,7 +123,18 @@ func (g *snapshotGate) displaceIfSlow(now clock.Instant) {
 	if isMoving {
 		g.restarts = min(g.restarts+1, maxSnapshotRestarts)
 	}
-	_ = g.current.Close() // its reader reports that
+	_ = g.current.Conn.Close() // its reader reports that
+}
+
+// resume gives the present transfer a new connection, if it is the one named: see segmentReader.resume.
+func (g *snapshotGate) resume(sender string, transfer uint64, conn io.ReadWriteCloser) (released <-chan struct{}) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	s := g.current
+	if s == nil || s.segments == nil || s.sender != sender || s.transfer != transfer {
+		return nil
+	}
+	return s.segments.resume(conn)
 }
 
 // end lets in the next snapshot from a given time on.
