@@ -49,6 +49,27 @@ func (m *PeerMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnappliedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnappliedBytes))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.AppliedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppliedBytes))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xe0
+	}
+	if m.SnapshotBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SnapshotBytes))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.Resumes {
 		i--
 		if m.Resumes {
@@ -2049,6 +2070,15 @@ func (m *PeerMessage) SizeVT() (n int) {
 	if m.Resumes {
 		n += 3
 	}
+	if m.SnapshotBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SnapshotBytes))
+	}
+	if m.AppliedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AppliedBytes))
+	}
+	if m.UnappliedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnappliedBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3982,6 +4012,63 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Resumes = bool(v != 0)
+		case 203:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotBytes", wireType)
+			}
+			m.SnapshotBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SnapshotBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 204:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AppliedBytes", wireType)
+			}
+			m.AppliedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AppliedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 205:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnappliedBytes", wireType)
+			}
+			m.UnappliedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnappliedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

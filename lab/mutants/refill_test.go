@@ -26,6 +26,9 @@ var refillMutants = []mutant{
 	{"refill", "a read of the empty store is taken for damage", catcher{"node", "TestReadOfADroppedStoreIsNoDamage"}, skip("refill-fetches")},
 	{"S4", "a resumed snapshot repeats what had arrived", catcher{"replica", "TestSegmentsArriveOnceAndInOrderOverConnectionsThatBreak"}, skip("S4-resume")},
 	{"P10", "a snapshot fills its link's queue", catcher{"replica", "TestSnapshotFillsANarrowLinkButNotItsQueue"}, never("P10-delayWindow")},
+	{"P10", "a flood outruns a follower that is catching up", catcher{"consensus", "TestFollowerCatchesUpUnderAFlood"}, never("P10-slowsWrites")},
+	{"P10", "a stalled follower slows writes", catcher{"consensus", "TestWritesAreNotSlowedForAFollowerThatIsStalled"}, edit("P10-isStalled", "|| isStalled", "|| isStalled && false")},
+	{"P10", "a master resigns between two snapshots", catcher{"consensus", "TestMasterDoesNotResignBetweenTwoSnapshots"}, edit("P10-sharedLink", " && !f.sharedLink", "")},
 	{"V4", "a state in doubt is dropped before its snapshot has come", catcher{"node", "TestStateInDoubtIsKeptUntilASnapshotIsWhole"}, edit("V4-mayDrop", "!n.inDoubt()", "true")},
 	{"V1", "a follower keeps a floor in a cell of version 7", catcher{"node", "TestOnlyACellThatKeepsFloorsLetsAFollowerDrop"}, never("V1-sendSnapshot")},
 }

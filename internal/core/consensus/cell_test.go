@@ -44,6 +44,8 @@ type cell struct {
 	// intercept sees each message as it is sent, and returns true to take it off the network.
 	intercept  func(*pb.PeerMessage) bool
 	streamTime time.Duration
+	// snapshotBytes are reported by the receiver, evenly over streamTime.
+	snapshotBytes int
 
 	history   map[uint64]uint64 // the state's hash at each index applied by anyone
 	masters   map[uint64]uint64 // the run that led each term

@@ -154,8 +154,9 @@ func (ld *leader) resignReason(now clock.Instant) string {
 }
 
 // isFoundSlowBy reports whether a follower complains of slow pings, or bears out the master's own symptoms.
+// Snapshots may be the cause, so one that has been sent its own is not heeded until those sent beside it have ended.
 func (ld *leader) isFoundSlowBy(f *progress) bool {
-	return (f.complains || f.suspects && ld.isSick()) && ld.tracker.counts(f)
+	return (f.complains || f.suspects && ld.isSick()) && ld.tracker.counts(f) && !f.sharedLink // mutant:P10-sharedLink
 }
 
 // majorityComplains reports whether a majority of the voters would do better without this master. A voter that is cut

@@ -26,6 +26,9 @@ type leader struct {
 	handover    *handover   // non-nil once the lease is given up
 	heartbeatAt clock.Instant
 
+	writeLimit int // see pace.go
+	pacedAt    clock.Instant
+
 	stamps stamper
 	change *voterChange // non-nil from its announcement until it is proposed or given up
 	images Images       // as the operator said with the last addition, for the promotion that follows it
@@ -81,6 +84,7 @@ func (ld *leader) meetRun(f *progress, msg *pb.PeerMessage) {
 	ld.tracker.round++
 	f.runInfo, f.metInRound, f.echo, f.retryAt = runInfoOf(msg), ld.tracker.round, 0, 0
 	f.membersFlushed = 0
+	f.pace = pace{}
 }
 
 // isRedundant reports whether a message is an empty append to a follower that was

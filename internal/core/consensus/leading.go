@@ -48,6 +48,7 @@ func (n *Node) tickLeader(now clock.Instant, elapsed time.Duration) {
 	if now >= n.leader.heartbeatAt {
 		n.leader.heartbeatAt = now.Add(n.cfg.heartbeatInterval())
 		n.leader.listLaggards(now)
+		n.leader.watchPaces(now)
 		n.raft.Tick()
 	}
 	n.leader.renewLease(now)

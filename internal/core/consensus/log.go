@@ -36,6 +36,8 @@ type raftLog struct {
 	saved      termAndVote // as of the last Write
 
 	storeAwaitsEntries bool // see Node.SetStoreAwaitsEntries
+
+	snapshotBytes, appliedBytes uint64 // by this run: see pace.go
 }
 
 // isFounding reports whether this replica is a founder that does not yet know its
@@ -164,6 +166,7 @@ func (l *raftLog) handOut(e *raftpb.Entry) {
 		l.out.Flush = true // mutant:suspension-handOut
 	}
 	l.position = at
+	l.appliedBytes += uint64(sizeOf(e))
 	if hasTag(e, tagAdmission) {
 		l.updateElectorate()
 	}

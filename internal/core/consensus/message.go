@@ -101,6 +101,7 @@ func (n *Node) fromRaft(m *raftpb.Message) *pb.PeerMessage {
 	if msg.Kind == pb.PeerMessage_HEARTBEAT_REPLY {
 		n.reportHealth(n.ticks.last, msg)
 		msg.MembersFlushed = n.log.membersFlushed()
+		n.log.reportPace(msg)
 	}
 	return msg
 }

@@ -31,6 +31,7 @@ type replica struct {
 
 	mostApplied      int // entries in one Ready
 	mostAppliedBytes int
+	received         float64 // bytes of snapshots
 
 	memory *PrivateMemory // the witness's; it outlives the process, but not a power cut
 	// The log as it was last synced, and as the last process left it.
@@ -364,6 +365,7 @@ func (r *replica) stream(request SnapshotRequest) {
 			to.input(func() { refusers[to] = to.node.PrepareForSnapshot(to.clock(), request.Header, true) == RefuseSnapshot })
 		})
 	}
+	r.reportStream(request.Header, r.streamTime)
 	r.after(r.streamTime, func() {
 		ok := false
 		for _, to := range r.reachedBy(r, request.Header) {
@@ -382,5 +384,20 @@ func (r *replica) stream(request SnapshotRequest) {
 				r.input(func() { sender.SnapshotSent(r.clock(), request.Header.To, ok) })
 			}
 		})
+	})
+}
+
+// reportStream has the receiver of a snapshot note its bytes as they come, for the time that is left.
+func (r *replica) reportStream(header *pb.PeerMessage, left time.Duration) {
+	const step = 10 * time.Millisecond
+	if left < step || r.snapshotBytes == 0 {
+		return
+	}
+	r.after(step, func() {
+		for _, to := range r.reachedBy(r, header) {
+			to.received += float64(r.snapshotBytes) * float64(step) / float64(r.streamTime)
+			to.input(func() { to.node.NoteSnapshotBytes(uint64(to.received)) })
+		}
+		r.reportStream(header, left-step)
 	})
 }

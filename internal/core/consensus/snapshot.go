@@ -79,13 +79,26 @@ func (n *Node) SnapshotSent(now clock.Instant, peer string, ok bool) {
 	if ok {
 		// Until it has installed this one, it may seem to need another.
 		status, pause = raft.SnapshotFinish, 10*pause
+		f.sharedLink = f.via == ""
 		f.via = ""
 	} else if f.backlogged {
 		// Most likely its disk has no room for a snapshot, and that does not pass in a moment.
 		pause *= 10
 	}
 	f.retryAt = now.Add(pause)
+	n.leader.noteEndOfStream()
 	n.raft.ReportSnapshot(idOf(peer), status)
+}
+
+// noteEndOfStream lets every follower's complaints count again, once this master is sending no snapshot itself.
+func (ld *leader) noteEndOfStream() {
+	followers := ld.tracker.sorted()
+	if slices.ContainsFunc(followers, func(f *progress) bool { return ld.streams[f.name] && f.via == "" }) {
+		return
+	}
+	for _, f := range followers {
+		f.sharedLink = false
+	}
 }
 
 // OfferSnapshot offers a snapshot at the given position, which came with header,

@@ -1,12 +1,8 @@
 package consensus
 
 import (
-	"errors"
-	"fmt"
 	"testing"
 	"time"
-
-	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 const smallLog = 4 << 10
@@ -145,26 +141,53 @@ func TestLogOfSmallEntriesIsBoundedByTheirNumber(t *testing.T) {
 	}
 }
 
-// More is written during each snapshot than the log may keep for a follower that is catching up.
-func TestKnownIssueFollowerNeverCatchesUpUnderAFlood(t *testing.T) {
+// writeUntil writes as fast as the master allows, until done.
+func (c *cell) writeUntil(master *replica, done func() bool) {
+	for !done() {
+		began := c.now
+		c.write(master, 1)
+		c.await("the master allows another", func() bool {
+			limit := master.node.WriteLimit()
+			return limit == 0 || (c.now-began).Seconds()*float64(limit) >= float64(c.padding)
+		})
+	}
+}
+
+// Unless writes are slowed, more is written during each snapshot than the log may keep for a follower that is catching up.
+func TestFollowerCatchesUpUnderAFlood(t *testing.T) {
 	t.Parallel()
 	c, master, rest := cellWithSmallLogs(t)
 	c.streamTime, c.padding = 500*time.Millisecond, smallLog
+	c.snapshotBytes = 100 * smallLog
+	master.node.SetStateSize(c.snapshotBytes)
 	rest[0].kill()
 	c.write(master, 20)
 	rest[0].start()
-	knownbug.Expect(t, func() error {
-		for c.installs < 4 {
-			if c.write(master, 1); rest[0].store.at.Index >= master.node.log.tail.base {
-				return nil
-			}
-		}
-		return errors.New("the follower has installed four snapshots, and has not caught up")
-	})
+	c.writeUntil(master, func() bool { return c.installs == 4 || rest[0].store.at.Index >= master.node.log.tail.base })
+	if c.installs == 4 {
+		c.fail("the follower has installed four snapshots, and has not caught up")
+	}
+	c.settle()
+	c.await("writes are free again", func() bool { return master.node.WriteLimit() == 0 })
 }
 
-// The snapshots are what makes the master slow, but a follower's complaint counts as soon as it has installed its own.
-func TestKnownIssueMasterResignsBetweenTwoSnapshots(t *testing.T) {
+func TestWritesAreNotSlowedForAFollowerThatIsStalled(t *testing.T) {
+	for _, snapshotBytes := range []int{0, smallLog} { // none comes, or it trickles
+		c, master, rest := cellWithSmallLogs(t)
+		c.streamTime, c.padding, c.snapshotBytes = time.Minute, smallLog/8, snapshotBytes
+		rest[0].restartWith(image{})
+		c.await("the stream begins", func() bool { return master.node.streams[rest[0].name] })
+		for range 100 {
+			if c.write(master, 1); master.node.WriteLimit() != 0 {
+				c.fail("writes are slowed for a snapshot of %d bytes a minute", snapshotBytes)
+			}
+			c.run(20 * time.Millisecond)
+		}
+	}
+}
+
+// The snapshots are what makes the master slow, so a follower's complaint must not count as soon as it has installed its own.
+func TestMasterDoesNotResignBetweenTwoSnapshots(t *testing.T) {
 	t.Parallel()
 	c := newCell(t, 1, 5)
 	for _, r := range c.replicas {
@@ -185,12 +208,10 @@ func TestKnownIssueMasterResignsBetweenTwoSnapshots(t *testing.T) {
 	if c.within(2*time.Second, func() bool { return master.node.leader == nil }) {
 		c.fail("it resigned before the first snapshot was installed")
 	}
-	knownbug.Expect(t, func() error {
-		if c.await("the last stream ends", func() bool { return !isSentTo(behind[1]) }); master.node.leader == nil {
-			return fmt.Errorf("it resigned with %d of 2 snapshots installed", c.installs)
-		}
-		return nil
-	})
+	if c.await("the last stream ends", func() bool { return !isSentTo(behind[1]) }); master.node.leader == nil {
+		c.fail("it resigned with %d of 2 snapshots installed", c.installs)
+	}
+	c.await("it resigns, since it is slow without them too", func() bool { return master.node.leader == nil })
 }
 
 func TestSnapshotIsSentLessOftenToAFollowerWhoseDiskIsFull(t *testing.T) {

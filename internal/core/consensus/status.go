@@ -169,6 +169,9 @@ func (ld *leader) describe(now clock.Instant) string {
 	case ld.lease.oldestWait(now) > ld.cfg.ElectionTimeout:
 		parts = append(parts, "commits are slow")
 	}
+	if ld.writeLimit != 0 {
+		parts = append(parts, fmt.Sprintf("writes are slowed to %d MiB a second, so that a replica can catch up", ld.writeLimit>>20))
+	}
 	for _, f := range ld.tracker.sorted() {
 		if ld.log.electorate.admissions[f.id].isSuspension() {
 			parts = append(parts, f.name+" does not answer, and is suspended")
