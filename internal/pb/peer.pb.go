@@ -324,10 +324,12 @@ type PeerMessage struct {
 	// Likewise: the connection is to go on with that transfer, which an earlier one began.
 	Resumes bool `protobuf:"varint,202,opt,name=resumes,proto3" json:"resumes,omitempty"`
 	// On HEARTBEAT_REPLY: the bytes of snapshots that the sender's run has received, those of entries
-	// that it has applied, and those in its log that it has yet to apply. See consensus/pace.go.
+	// that it has applied, and the committed ones that it has yet to apply. See consensus/pace.go.
 	SnapshotBytes  uint64 `protobuf:"varint,203,opt,name=snapshot_bytes,json=snapshotBytes,proto3" json:"snapshot_bytes,omitempty"`
 	AppliedBytes   uint64 `protobuf:"varint,204,opt,name=applied_bytes,json=appliedBytes,proto3" json:"applied_bytes,omitempty"`
 	UnappliedBytes uint64 `protobuf:"varint,205,opt,name=unapplied_bytes,json=unappliedBytes,proto3" json:"unapplied_bytes,omitempty"`
+	// In a snapshot's header: it is only a shortcut, of about this size. See consensus/shortcut.go.
+	ShortcutBytes uint64 `protobuf:"varint,206,opt,name=shortcut_bytes,json=shortcutBytes,proto3" json:"shortcut_bytes,omitempty"`
 	// Only on an otherwise empty message, from the replica that was called: once, and again when it has learned more.
 	Former *PeerFormer `protobuf:"bytes,190,opt,name=former,proto3" json:"former,omitempty"`
 	// Likewise.
@@ -807,6 +809,13 @@ func (x *PeerMessage) GetAppliedBytes() uint64 {
 func (x *PeerMessage) GetUnappliedBytes() uint64 {
 	if x != nil {
 		return x.UnappliedBytes
+	}
+	return 0
+}
+
+func (x *PeerMessage) GetShortcutBytes() uint64 {
+	if x != nil {
+		return x.ShortcutBytes
 	}
 	return 0
 }
@@ -2114,7 +2123,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\n" +
-	"bastion.v1\x1a\vframe.proto\x1a\tlog.proto\x1a\x0equestion.proto\x1a\rrequest.proto\"\xf2\x14\n" +
+	"bastion.v1\x1a\vframe.proto\x1a\tlog.proto\x1a\x0equestion.proto\x1a\rrequest.proto\"\x9a\x15\n" +
 	"\vPeerMessage\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.bastion.v1.PeerMessage.KindR\x04kind\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -2192,7 +2201,8 @@ const file_peer_proto_rawDesc = "" +
 	"\aresumes\x18\xca\x01 \x01(\bR\aresumes\x12&\n" +
 	"\x0esnapshot_bytes\x18\xcb\x01 \x01(\x04R\rsnapshotBytes\x12$\n" +
 	"\rapplied_bytes\x18\xcc\x01 \x01(\x04R\fappliedBytes\x12(\n" +
-	"\x0funapplied_bytes\x18\xcd\x01 \x01(\x04R\x0eunappliedBytes\x12/\n" +
+	"\x0funapplied_bytes\x18\xcd\x01 \x01(\x04R\x0eunappliedBytes\x12&\n" +
+	"\x0eshortcut_bytes\x18\xce\x01 \x01(\x04R\rshortcutBytes\x12/\n" +
 	"\x06former\x18\xbe\x01 \x01(\v2\x16.bastion.v1.PeerFormerR\x06former\x12-\n" +
 	"\x04slow\x18\xbf\x01 \x01(\v2\x18.bastion.v1.SlowEvidenceR\x04slow\x12.\n" +
 	"\x06digest\x18e \x01(\v2\x16.bastion.v1.PeerDigestR\x06digest\x122\n" +

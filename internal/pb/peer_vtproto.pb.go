@@ -49,6 +49,13 @@ func (m *PeerMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ShortcutBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShortcutBytes))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.UnappliedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnappliedBytes))
 		i--
@@ -2079,6 +2086,9 @@ func (m *PeerMessage) SizeVT() (n int) {
 	if m.UnappliedBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnappliedBytes))
 	}
+	if m.ShortcutBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShortcutBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4065,6 +4075,25 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnappliedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 206:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShortcutBytes", wireType)
+			}
+			m.ShortcutBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShortcutBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

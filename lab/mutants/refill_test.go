@@ -29,6 +29,10 @@ var refillMutants = []mutant{
 	{"P10", "a flood outruns a follower that is catching up", catcher{"consensus", "TestFollowerCatchesUpUnderAFlood"}, never("P10-slowsWrites")},
 	{"P10", "a stalled follower slows writes", catcher{"consensus", "TestWritesAreNotSlowedForAFollowerThatIsStalled"}, edit("P10-isStalled", "|| isStalled", "|| isStalled && false")},
 	{"P10", "a master resigns between two snapshots", catcher{"consensus", "TestMasterDoesNotResignBetweenTwoSnapshots"}, edit("P10-sharedLink", " && !f.sharedLink", "")},
+	{"P10", "the cell waits for a follower's whole replay", catcher{"node", "TestFollowerThatIsSlowToCatchUpDoesNotStopTheCell"}, skip("P10-shortcut")},
+	{"P11", "a follower that nobody waits for holds two states", catcher{"node", "TestFollowerThatNobodyWaitsForIsSentNoShortcut"}, never("P11-shortcut")},
+	{"rejoin", "a shortcut takes a follower's state back", catcher{"consensus", "TestShortcutThatReplayHasOvertakenIsRefused"},
+		edit("rejoin-shortcut", " && at.Index > n.log.position.Index", "")},
 	{"V4", "a state in doubt is dropped before its snapshot has come", catcher{"node", "TestStateInDoubtIsKeptUntilASnapshotIsWhole"}, edit("V4-mayDrop", "!n.inDoubt()", "true")},
 	{"V1", "a follower keeps a floor in a cell of version 7", catcher{"node", "TestOnlyACellThatKeepsFloorsLetsAFollowerDrop"}, never("V1-sendSnapshot")},
 }

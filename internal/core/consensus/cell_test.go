@@ -57,6 +57,7 @@ type cell struct {
 	padding   int // bytes added to each proposal
 	installs  int
 	drops     int
+	shortcuts int
 	journal   []string
 }
 

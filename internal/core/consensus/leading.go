@@ -49,6 +49,7 @@ func (n *Node) tickLeader(now clock.Instant, elapsed time.Duration) {
 		n.leader.heartbeatAt = now.Add(n.cfg.heartbeatInterval())
 		n.leader.listLaggards(now)
 		n.leader.watchPaces(now)
+		n.leader.requestShortcuts(now) // mutant:P10-shortcut
 		n.raft.Tick()
 	}
 	n.leader.renewLease(now)

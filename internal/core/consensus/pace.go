@@ -46,6 +46,8 @@ type pace struct {
 	snapshot, applied meter // bytes
 	unapplied         int   // bytes of its own log
 	slowsWrites       bool  // whenever it moves, until it has caught up
+
+	slowSince clock.Instant // see shortcut.go
 }
 
 func (p *pace) hear(reply *pb.PeerMessage) {
@@ -60,7 +62,7 @@ func (n *Node) NoteSnapshotBytes(total uint64) { n.log.snapshotBytes = total }
 // reportPace adds to the reply to a heartbeat what a pace hears.
 func (l *raftLog) reportPace(reply *pb.PeerMessage) {
 	reply.SnapshotBytes, reply.AppliedBytes = l.snapshotBytes, l.appliedBytes
-	reply.UnappliedBytes = uint64(l.tail.bytesAfter(min(max(l.position.Index, l.tail.base), l.tail.last())))
+	reply.UnappliedBytes = uint64(l.tail.bytesBetween(l.position.Index, l.commit))
 }
 
 // watchPaces sets writeLimit. It is called at each heartbeat.
@@ -72,7 +74,13 @@ func (ld *leader) watchPaces(now clock.Instant) {
 	for _, f := range ld.tracker.sorted() {
 		f.pace.snapshot.sample(elapsed)
 		f.pace.applied.sample(elapsed)
-		limit := ld.writeLimitFor(now, f)
+		if !ld.keepsLogFor(now, f) {
+			f.pace.slowsWrites, f.pace.slowSince = false, 0
+			continue
+		}
+		lacks := ld.log.tail.bytesBetween(f.needsAfter(), ld.log.position.Index) + f.pace.unapplied
+		ld.watchReplay(now, f, lacks)
+		limit := f.pace.writeLimit(lacks, ld.log.limits)
 		if limit != 0 && !wasLimited {
 			ld.out.notice("slowing writes, so that %s can catch up", f.name)
 		}
@@ -82,14 +90,9 @@ func (ld *leader) watchPaces(now clock.Instant) {
 	}
 }
 
-func (ld *leader) writeLimitFor(now clock.Instant, f *progress) int {
-	p, tail, limits := &f.pace, &ld.log.tail, ld.log.limits
-	if !ld.keepsLogFor(now, f) {
-		p.slowsWrites = false
-		return 0
-	}
+// writeLimit takes the bytes of committed entries that the follower has yet to apply. It returns zero for no limit.
+func (p *pace) writeLimit(lacks int, limits logLimits) int {
 	kept := limits.catchUpBytes()
-	lacks := tail.bytesAfter(min(f.needsAfter(), ld.log.position.Index)) - tail.bytesAfter(ld.log.position.Index) + p.unapplied
 	if lacks >= kept/2 { // mutant:P10-slowsWrites
 		p.slowsWrites = true
 	} else if lacks <= min(maxInflightBytes, kept/4) {

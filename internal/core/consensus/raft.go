@@ -8,6 +8,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/tallowmere/bastion/internal/clock"
 )
 
 // A raftNode is the library's state machine, with the configuration that we give it.
@@ -24,7 +26,7 @@ type raftNode struct {
 func startRaft(self *localReplica, l *raftLog) *raftNode {
 	r := &raftNode{self: self, log: l}
 	hard := l.saved.hardState()
-	hard.Commit = new(max(l.knownCommit(), l.committedBeforeSuspension()))
+	hard.Commit = new(max(l.commit, l.knownCommit(), l.committedBeforeSuspension()))
 	var err error
 	r.RawNode, err = raft.NewRawNode(&raft.Config{
 		ID:      self.raftID,
@@ -46,6 +48,13 @@ func startRaft(self *localReplica, l *raftLog) *raftNode {
 	})
 	must(err)
 	return r
+}
+
+// restartRaft is for a follower whose position has moved by neither an entry nor raft's own kind of snapshot. Raft must have been drained.
+func (n *Node) restartRaft(now clock.Instant) {
+	n.log.unapplied = nil
+	n.raft = startRaft(n.self, n.log)
+	n.observe(now)
 }
 
 // raftStorage adds to the tail what raft reads only once.

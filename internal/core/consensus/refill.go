@@ -67,8 +67,7 @@ func (n *Node) PrepareForSnapshot(now clock.Instant, header *pb.PeerMessage, may
 	}
 	n.follower.heardFromMaster(now, header)
 	n.log.drop(floor)
-	n.raft = startRaft(n.self, n.log) // raft's own log never gets shorter
-	n.observe(now)
+	n.restartRaft(now)
 	n.out.notice("dropping this replica's state and log, to refill from a snapshot and reach entry %d", n.log.floor.index)
 	return TakeSnapshotAfterDrop
 }
@@ -79,8 +78,8 @@ func (l *raftLog) drop(floor entryID) {
 		l.floor = floor
 	}
 	l.write(Write{Meta: l.meta(), Sync: true}) // mutant:refill-durable
-	l.tail, l.position, l.unapplied, l.replayCost = tail{}, Position{}, nil, replayCost{}
-	l.durable, l.membersAt, l.flushAsked = 0, 0, 0
+	l.tail, l.position, l.replayCost = tail{}, Position{}, replayCost{}
+	l.commit, l.durable, l.membersAt, l.flushAsked = 0, 0, 0, 0
 	l.installing = &Position{}
 	l.updateElectorate()
 	l.write(Write{Reset: l.installing, Drop: true, Sync: true}).then = func(clock.Instant) { l.installing = nil }

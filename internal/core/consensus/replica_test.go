@@ -21,13 +21,14 @@ type replica struct {
 	rate      float64       // of its clock
 	wallError time.Duration // how far its wall clock is ahead
 	syncTime  time.Duration
-	disk      image  // what would survive a power cut
-	bad       bool   // the disk has forgotten something, and the replica is not yet proven
-	lostLogs  []tail // while it is bad, what it had each time that it forgot
-	foreign   bool   // it belongs to another cell
-	retired   bool   // it is never started again
-	repeats   bool   // it sends its last heartbeats again at every tick
-	noFlush   bool   // the store is never flushed
+	applyTime time.Duration // of each entry, as a follower
+	disk      image         // what would survive a power cut
+	bad       bool          // the disk has forgotten something, and the replica is not yet proven
+	lostLogs  []tail        // while it is bad, what it had each time that it forgot
+	foreign   bool          // it belongs to another cell
+	retired   bool          // it is never started again
+	repeats   bool          // it sends its last heartbeats again at every tick
+	noFlush   bool          // the store is never flushed
 
 	mostApplied      int // entries in one Ready
 	mostAppliedBytes int
@@ -47,6 +48,7 @@ type replica struct {
 	syncing  int // how many Writes of the queue the disk is working on
 	syncAt   time.Duration
 	tickAt   time.Duration
+	applyAt  time.Duration
 	wakeAt   time.Duration // it is paused until then
 	more     bool
 	beats    map[string]*pb.PeerMessage // the last to each follower
@@ -234,7 +236,14 @@ func (r *replica) work() {
 		r.checkMaster(r)
 	}
 	r.inbox = r.inbox[:0]
-	r.carryOut(r.node.Ready(r.clock()))
+	entries := maxApplyEntries
+	if r.applyTime > 0 && r.node.leader == nil {
+		entries = 0
+		if r.now >= r.applyAt {
+			entries, r.applyAt = 1, r.now+r.applyTime
+		}
+	}
+	r.carryOut(r.node.ReadyWith(r.clock(), entries))
 	r.checkMaster(r)
 	if r.pollsEarly {
 		r.pollEarly()
@@ -318,6 +327,9 @@ func (r *replica) save(writes []Write) {
 		if w.Install {
 			r.disk.store, r.store = r.staged, r.staged
 			r.installs++
+			if w.Reset == nil {
+				r.shortcuts++
+			}
 		}
 		if w.Reset != nil {
 			log.BaseIndex, log.BaseTerm, log.Entries = w.Reset.Index, w.Reset.Term, nil

@@ -41,14 +41,15 @@ func (ld *leader) requestSnapshots(now clock.Instant) {
 	})
 }
 
-func (ld *leader) requestSnapshot(now clock.Instant, f *progress) {
+func (ld *leader) requestSnapshot(now clock.Instant, f *progress) (header *pb.PeerMessage) {
 	ld.streams[f.name] = true
 	f.presumed = ld.log.tail.base
 	f.via = ld.snapshotSource(now, f)
-	header := ld.self.message(pb.PeerMessage_APPEND, ld.tracker.addressee(f), ld.self.term)
+	header = ld.self.message(pb.PeerMessage_APPEND, ld.tracker.addressee(f), ld.self.term)
 	header.Index, header.LogTerm = ld.log.tail.base, ld.log.tail.baseTerm
 	header.Commit, header.CommitTerm = ld.log.position.Index, ld.log.position.Term // mutant:refill-committed
 	ld.out.Snapshots = append(ld.out.Snapshots, SnapshotRequest{Header: header, Via: f.via})
+	return header
 }
 
 // snapshotSource returns the follower that should send the next snapshot to another: the fit one on which polls rely least.
@@ -116,6 +117,7 @@ func (n *Node) OfferSnapshot(now clock.Instant, header *pb.PeerMessage, at Posit
 	if malformed || n.log.installing != nil || n.log.diskIsBehind() {
 		return false
 	}
+	isShortcut := header.ShortcutBytes != 0
 	switch {
 	case header.Term <= n.self.term && n.leader != nil:
 		return false
@@ -140,6 +142,10 @@ func (n *Node) OfferSnapshot(now clock.Instant, header *pb.PeerMessage, at Posit
 		Term:     &term,
 		Snapshot: &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &at.Index, Term: &at.Term, ConfState: n.raft.confState(at.members)}},
 	})
+	if isShortcut && !needed && at.Index > n.log.position.Index { // mutant:rejoin-shortcut
+		n.takeShortcut(at)
+		return true
+	}
 	return needed
 }
 

@@ -61,6 +61,12 @@ func (t *tail) bytesAfter(index uint64) int {
 	return t.end - t.starts[index-t.base]
 }
 
+// bytesBetween returns the size of those entries after lo, up to and including hi, that the tail has.
+func (t *tail) bytesBetween(lo, hi uint64) int {
+	within := func(index uint64) uint64 { return min(max(index, t.base), t.last()) }
+	return max(t.bytesAfter(within(lo))-t.bytesAfter(within(hi)), 0)
+}
+
 func (t *tail) bytes() int { return t.bytesAfter(t.base) }
 
 // append adds entries, in place of any from their first index on.

@@ -14,7 +14,7 @@ import (
 // fields; any may be absent. If one fails the replica must stop.
 type Write struct {
 	// Install means: replace the state store, atomically and durably, with the
-	// snapshot that OfferSnapshot accepted, whose position is *Reset. That must
+	// snapshot that OfferSnapshot accepted. Reset is its position, unless the log holds that. It must
 	// be complete before the log is touched. New mends a crash in between; in
 	// the other order a crash would leave a gap between store and log.
 	Install bool
@@ -41,7 +41,7 @@ type Write struct {
 	proof *runInfo // what the run says of itself once this Write is done, if that changes; for the Witness
 }
 
-// ReplacesStore reports whether w leaves another store, at *Reset. It must come after any save of the old one that is under way.
+// ReplacesStore reports whether w leaves another store. It must come after any save of the old one that is under way.
 func (w Write) ReplacesStore() bool { return w.Install || w.Drop }
 
 // A termAndVote is the part of raft's hard state that must be saved.

@@ -1,12 +1,10 @@
 package node_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 // cellWithLaggard returns a cell's replicas, the master first. The last has just missed some commits.
@@ -27,9 +25,10 @@ func cellWithLaggard(t *testing.T, commits int) (*cell, []*replica) {
 	return c, rs
 }
 
-func TestKnownIssueFollowerThatIsSlowToCatchUpStopsTheCell(t *testing.T) {
+func TestFollowerThatIsSlowToCatchUpDoesNotStopTheCell(t *testing.T) {
 	t.Parallel()
 	c, rs := cellWithLaggard(t, 3000)
+	c.snapshots = true
 	for was := rs[2].state.Revision(); rs[2].state.Revision() < was+100; {
 		c.run(time.Millisecond)
 	}
@@ -47,10 +46,22 @@ func TestKnownIssueFollowerThatIsSlowToCatchUpStopsTheCell(t *testing.T) {
 	if c.run(time.Second); rs[0].answers == before {
 		t.Fatal("the KeepAlive was never answered")
 	}
-	knownbug.Expect(t, func() error {
-		if isLate {
-			return errors.New("a KeepAlive waited for over 5 s, while a majority was up")
-		}
-		return nil
-	})
+	if isLate {
+		t.Error("a KeepAlive waited for over 5 s, while a majority was up")
+	}
+}
+
+// The cell's SendSnapshot fails the test.
+func TestFollowerThatNobodyWaitsForIsSentNoShortcut(t *testing.T) {
+	t.Parallel()
+	c, rs := cellWithLaggard(t, 1500)
+	for range 20 {
+		rs[2].paused = true
+		c.run(99 * time.Millisecond)
+		rs[2].paused = false
+		c.run(time.Millisecond)
+	}
+	if behind := rs[0].state.Revision() - rs[2].state.Revision(); behind < 500 {
+		t.Errorf("it is only %d revisions behind", behind)
+	}
 }

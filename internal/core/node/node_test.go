@@ -59,6 +59,8 @@ type replica struct {
 	damage    error      // which fails a test that leaves it here
 	halt      error      // likewise
 
+	incomingAt consensus.Position
+
 	planner       sleepyPlanner
 	whileUnlocked func() // if set, is called whenever the coordinator gives up the lock
 }
@@ -207,7 +209,7 @@ func (r *replica) Write(w consensus.Write) {
 			return
 		}
 		if w.ReplacesStore() {
-			r.state, r.position = r.incoming, *w.Reset
+			r.state, r.position = r.incoming, r.incomingAt
 		}
 		r.node.Written(r.now, w)
 	}
@@ -252,7 +254,7 @@ func (r *replica) SendSnapshot(req consensus.SnapshotRequest) {
 	store, at, st := maps.Clone(r.store), r.position, r.loadStore()
 	to.inbox = append(to.inbox, func() {
 		if to.node.OfferSnapshot(r.now, req.Header, at, st) {
-			to.store, to.incoming = store, st
+			to.store, to.incoming, to.incomingAt = store, st, at
 		}
 		r.inbox = append(r.inbox, func() { r.node.SnapshotSent(r.now, to.name, true) })
 	})

@@ -33,7 +33,7 @@ func (r *replica) prepareForSnapshot(header *pb.PeerMessage) consensus.Preparati
 	empty := state.NewWith(state.ContentsLimits{})
 	preparation := r.node.PrepareForSnapshot(r.now, header, empty)
 	if preparation == consensus.TakeSnapshotAfterDrop {
-		r.store, r.incoming = map[string][]byte{}, empty
+		r.store, r.incoming, r.incomingAt = map[string][]byte{}, empty, consensus.Position{}
 	}
 	return preparation
 }
@@ -81,7 +81,7 @@ func TestReadOfADroppedStoreIsNoDamage(t *testing.T) {
 		t.Error("its empty store may be copied")
 	}
 	r.Fetch(r.hungRead)
-	r.incoming = rs[0].loadStore()
+	r.incoming, r.incomingAt = rs[0].loadStore(), rs[0].position
 	if !r.node.OfferSnapshot(c.now, header, rs[0].position, r.incoming) {
 		t.Fatal("it refuses the snapshot")
 	}

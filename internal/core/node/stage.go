@@ -70,7 +70,7 @@ type office struct {
 
 // stageNews is what the coordinator has yet to act on.
 type stageNews struct {
-	installed *consensus.Position // the store has the snapshot that was offered, or has been dropped
+	installed bool // the store has the snapshot that was offered, or has been dropped
 	digests   []*pb.PeerMessage
 	snapshots []consensus.SnapshotRequest
 	altered   error
@@ -138,7 +138,7 @@ func (c *ConsensusStage) FromPeer(now clock.Instant, m *pb.PeerMessage) {
 func (c *ConsensusStage) Written(now clock.Instant, w consensus.Write) {
 	c.now = max(c.now, now)
 	if w.ReplacesStore() {
-		c.unseen.installed = w.Reset
+		c.unseen.installed = true
 	}
 	c.consensus.Written(now, w)
 }
@@ -225,15 +225,15 @@ func (c *ConsensusStage) carryOut(rd consensus.Ready) {
 
 func (c *ConsensusStage) hasNews() bool {
 	news := &c.unseen
-	return news.installed != nil || len(news.digests)+len(news.snapshots) > 0 || news.altered != nil || news.tooNew != nil || news.differs
+	return news.installed || len(news.digests)+len(news.snapshots) > 0 || news.altered != nil || news.tooNew != nil || news.differs
 }
 
 // takeNews acts on what the stage has left for the coordinator.
 func (n *Node) takeNews() {
 	news := n.unseen
 	n.unseen = stageNews{readings: news.readings[:0]}
-	if news.installed != nil {
-		n.adoptSnapshot(news.installed.Index)
+	if news.installed {
+		n.adoptSnapshot(n.consensus.Position().Index) // no entry has been handed out since
 	}
 	if n.master != nil {
 		for _, r := range news.readings {

@@ -21,7 +21,7 @@ const (
 	ampleBytes        = 1 << 30
 
 	// memoryDivisor leaves most of the memory for sessions, the log, cached contents and
-	// garbage, and for a second copy of the state while a snapshot is received.
+	// garbage, and for a second copy of the state while a snapshot is received beside it.
 	memoryDivisor = 8
 	// After a snapshot did not fit, the next is refused for a while, unless more room is free before then.
 	// The pause starts short, since something else may have filled the disk for a moment that no measurement saw.
@@ -74,6 +74,12 @@ func (w *diskWatch) noteSnapshot(before *DiskMetrics, err error) {
 func (w *diskWatch) refusesSnapshot() bool {
 	m := w.oversized.Load()
 	return m != nil && clock.Now().Sub(m.at) < m.pause && !m.hasMoreRoom(w.latest.Load().Space)
+}
+
+// hasRoomForShortcut reports whether a snapshot that the replica can do without fits easily beside its state.
+func (w *diskWatch) hasRoomForShortcut(bytes uint64, memoryBytes int) bool {
+	disk := w.latest.Load()
+	return disk != nil && bytes <= uint64(min(int64(memoryBytes/memoryDivisor), disk.Free/2))
 }
 
 // measure returns the first error that it meets, and then leaves the last measurement in place.
