@@ -38,6 +38,7 @@ type raftLog struct {
 	storeAwaitsEntries bool // see Node.SetStoreAwaitsEntries
 
 	snapshotBytes, appliedBytes uint64 // by this run: see pace.go
+	pause                       replayPause
 }
 
 // isFounding reports whether this replica is a founder that does not yet know its

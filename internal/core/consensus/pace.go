@@ -57,7 +57,10 @@ func (p *pace) hear(reply *pb.PeerMessage) {
 }
 
 // NoteSnapshotBytes says how many bytes of snapshots this run has received so far.
-func (n *Node) NoteSnapshotBytes(total uint64) { n.log.snapshotBytes = total }
+func (n *Node) NoteSnapshotBytes(now clock.Instant, total uint64) {
+	n.log.pause.extend(now, total-n.log.snapshotBytes)
+	n.log.snapshotBytes = total
+}
 
 // reportPace adds to the reply to a heartbeat what a pace hears.
 func (l *raftLog) reportPace(reply *pb.PeerMessage) {

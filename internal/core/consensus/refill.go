@@ -52,6 +52,10 @@ func (n *Node) PrepareForSnapshot(now clock.Instant, header *pb.PeerMessage, may
 	switch {
 	case n.log.installing != nil, n.log.diskIsBehind():
 		return RefuseSnapshot
+	case header.ShortcutBytes != 0:
+		slack := n.cfg.lagTimeout() / 2
+		n.log.pause = replayPause{until: now.Add(slack), slack: slack}
+		return TakeSnapshot
 	case n.log.position.Index == 0, floor.term == 0:
 		return TakeSnapshot // there is nothing to drop, or the cell's version has no floors
 	case !n.isSnapshotHeader(now, header), header.Term != n.self.term, n.leader != nil, floor.term > header.Term: // mutant:refill-term

@@ -408,7 +408,7 @@ func (r *replica) reportStream(header *pb.PeerMessage, left time.Duration) {
 	r.after(step, func() {
 		for _, to := range r.reachedBy(r, header) {
 			to.received += float64(r.snapshotBytes) * float64(step) / float64(r.streamTime)
-			to.input(func() { to.node.NoteSnapshotBytes(uint64(to.received)) })
+			to.input(func() { to.node.NoteSnapshotBytes(to.clock(), uint64(to.received)) })
 		}
 		r.reportStream(header, left-step)
 	})

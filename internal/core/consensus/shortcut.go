@@ -2,7 +2,8 @@ package consensus
 
 // A follower confirms nothing until it has applied the log (V4). So a cell that needs one which is far behind answers
 // nobody meanwhile, though that one may hold every entry (P10). The master then sends it a snapshot as a shortcut, if by the
-// follower's measured speed that would be quicker. It goes on applying meanwhile, so a wrong guess costs little.
+// follower's measured speed that would be quicker. The two would share its CPU, so the replay waits for as long
+// as the snapshot keeps to half of the speed that was assumed. Otherwise both go on, and so a wrong guess costs little.
 //
 // Its log has helped to commit, so it drops nothing. It may refuse a shortcut for which it has no room beside its state.
 
@@ -49,6 +50,19 @@ func (ld *leader) requestShortcuts(now clock.Instant) {
 			header.Commit, header.CommitTerm = 0, 0
 			header.ShortcutBytes = uint64(max(ld.log.limits.stateBytes, 1))
 		}
+	}
+}
+
+// A replayPause keeps a follower from applying entries while a shortcut is coming quickly.
+type replayPause struct {
+	until clock.Instant // zero once a snapshot has been offered
+	slack time.Duration // the furthest ahead that it may be
+}
+
+func (p *replayPause) extend(now clock.Instant, bytes uint64) {
+	if p.until != 0 {
+		earned := time.Duration(float64(bytes) / (snapshotSpeed / 2) * float64(time.Second))
+		p.until = min(p.until.Add(earned), now.Add(p.slack))
 	}
 }
 

@@ -33,13 +33,26 @@ func TestShortcutKeepsTheLogThatHasHelpedToCommit(t *testing.T) {
 
 func TestShortcutThatReplayHasOvertakenIsRefused(t *testing.T) {
 	c, master, r := cellThatNeedsASlowFollower(t)
-	c.streamTime = time.Second
+	c.streamTime = 2 * time.Second
 	c.await("a shortcut begins", func() bool { return master.node.streams[r.name] })
 	r.applyTime = 0
 	c.write(master, 5)
 	c.await("it ends", func() bool { return !master.node.streams[r.name] })
 	if c.run(timeout); c.installs != 0 {
 		c.fail("its state went back")
+	}
+}
+
+func TestReplayWaitsOnlyForAShortcutThatComesQuickly(t *testing.T) {
+	for bytesPerSecond, waits := range map[int]bool{snapshotSpeed: true, snapshotSpeed / 10: false} {
+		c, master, r := cellThatNeedsASlowFollower(t)
+		c.streamTime, c.snapshotBytes = 3*time.Second, 3*bytesPerSecond
+		c.await("a shortcut begins", func() bool { return master.node.streams[r.name] })
+		c.run(time.Second)
+		applied := r.store.at.Index
+		if c.run(time.Second); (r.store.at.Index == applied) != waits {
+			c.fail("beside %d bytes a second it applied %d entries", bytesPerSecond, r.store.at.Index-applied)
+		}
 	}
 }
 

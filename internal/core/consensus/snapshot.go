@@ -109,6 +109,7 @@ func (ld *leader) noteEndOfStream() {
 // Write that installs it, and no entry is handed out, nor another snapshot
 // accepted, until that is reported to Written.
 func (n *Node) OfferSnapshot(now clock.Instant, header *pb.PeerMessage, at Position) bool {
+	n.log.pause = replayPause{}
 	if !n.isSnapshotHeader(now, header) {
 		return false
 	}

@@ -155,7 +155,7 @@ func (r *Replica) tick(now clock.Instant) {
 		r.node.Paused(gap)
 	}
 	r.stage.tickedAt = now
-	r.node.NoteSnapshotBytes(r.snapshots.received.Load())
+	r.node.NoteSnapshotBytes(now, r.snapshots.received.Load())
 	r.node.Tick(now)
 	if now >= r.refreshAt {
 		r.refresh(now)

@@ -274,7 +274,12 @@ func (r *Replica) stageSnapshot(conn io.ReadWriter, header *pb.PeerMessage) (acc
 // prepareForSnapshot returns once the replica has dropped its state, if it may: see consensus/refill.go.
 func (r *Replica) prepareForSnapshot(header *pb.PeerMessage) (isWanted bool, _ error) {
 	if header.ShortcutBytes != 0 {
-		return r.watch.hasRoomForShortcut(header.ShortcutBytes, r.cfg.MemoryBytes), nil
+		if r.watch.hasRoomForShortcut(header.ShortcutBytes, r.cfg.MemoryBytes) {
+			r.inputs.ask(func(now clock.Instant) {
+				isWanted = r.node.PrepareForSnapshot(now, header, nil) == consensus.TakeSnapshot
+			})
+		}
+		return isWanted, nil
 	}
 	if header.CommitTerm == 0 || r.cell.Load() == 0 {
 		return true, nil
