@@ -40,5 +40,47 @@ A new transfer displaces a broken one at once, so the death of a sender costs no
 
 The window grows by half of each segment that waited under 50 ms more than the quickest, and shrinks likewise, as in LEDBAT.
 The sender reads acknowledgements only when its window is full. That spares a goroutine, and can only overstate a round trip.
-On a simulated link of 10 Mbit/s a queue of 200 ms no longer overflows, with a round trip of 0 or 80 ms, and the transfer takes under 1.25 times what the link needs. A queue of 500 ms overflowed before.
+
+That was the [first form](bugs/snapshot-fills-a-narrow-link.md#fix) of an earlier attempt over again, and had its flaw: a sender that yields to delay is starved by any connection that does not.
+What that attempt lacked was a way to tell whose delay it is. So every 4 s the sender lets all that it has sent arrive, and times one small segment, as BBR does. That is the base from then on.
+If it is 150 ms or more, the queue is another's, and the window is lifted until the next measurement. Two snapshots on one link would take each other for that rival, so they measure at the same times of day.
+
+**This was tested only on a simulated link,** with no TCP, and with a rival that is a fixed delay of 400 ms. This kernel has no netem.
+On such a link of 10 Mbit/s a queue of 200 ms no longer overflows, with a round trip of 0 or 80 ms, and the transfer takes under 1.25 times what the link needs. A queue of 500 ms overflowed before.
 A receiver of release `1c4515cb` acknowledges nothing, and is sent the plain stream.
+
+**The master that resigned between two snapshots** now ignores the complaint of a follower to which it has just sent one, until those that it sent beside that have ended.
+The earlier objection was to ignoring every complaint meanwhile. Sound followers still count, and so do failed probes and stalled commits. The price is that in a cell of five with two refilling, a master that is merely slow stays until the second has finished.
+
+## Slowing writes
+
+| option | | |
+|---|---|---|
+| Take entries while the snapshot comes | The same bytes then wait in the follower's log, which has the same bound. And it must still apply them faster than they come. | not built |
+| Report the room that is left, as disks do (B2) | Writes would get half of it at each audit, so they would stop long before a large snapshot ended. | not built |
+| **A rate that follows the follower's progress** | `consensus/pace.go`. The master withholds proxies' credit above it, so renewals, reads and locks go on. | built |
+
+The follower reports bytes received and applied, and not entries acknowledged. One that syncs quickly and applies slowly would otherwise look current.
+
+"Always catches up" and "a fault in a minority costs nothing" (P10) conflict for a follower that trickles. The line is 8 MiB a second, the speed below which a snapshot already gave way to another.
+A follower below it slows nobody, and may never catch up under a flood. Writes are never slowed below it either.
+
+## A follower that the majority waits for
+
+No answer leaves until a majority has applied the log (V4), and that rule stays. The choice between log and snapshot was made from fixed rates while the follower was away.
+On a busy machine two million operations took 9 s, and not the 4 that was assumed.
+
+Now the master goes by the follower's measured speed, and only once the cell is waiting for it (`consensus/shortcut.go`). Such a follower may have helped to commit, so it cannot drop its log.
+Nor can it drop its state alone: if the master then died, the only log with the last commit would have no state under it. So a shortcut is loaded beside the old state, and is refused unless it is under an eighth of the memory.
+
+A follower of three was down through 40 s of overwrites, with 420 MB of files and one core for each replica. It returned, and the other was killed. Each row is one run on a shared machine.
+
+| | longest write, s | sessions lost, of five with a grace period of 5 s |
+|---|---|---|
+| replay alone | 9.2 | 5 |
+| a shortcut beside the replay | 5.7 | 0 |
+| and the replay waits while the shortcut comes quickly | 3.4 | 0 |
+
+The first form let raft hand out the entries that the shortcut had passed, and skipped them. A random test with slow followers found that the log could be cut before raft had done so, and a campaign then panicked. Raft is now started afresh, as after a drop.
+
+**Still open:** a state that takes over 5 s to send, beside a replay that takes as long. Only answers that rest on no new sum could mend that.

@@ -28,6 +28,7 @@ More snapshots, after two million missed operations or more. They need room for 
 
 ## Still open
 
+[A shortcut](../refilling.md#a-follower-that-the-majority-waits-for) has since closed most of this.
 The choice goes by fixed rates, not measured ones. If the way that is chosen takes over 5 s, the cell still waits that long (`TestKnownIssueFollowerThatIsSlowToCatchUpStopsTheCell`).
 Reads and writes cannot go sooner, since only the master has the state that they rest on. Two ways to save the sessions were thought through, and not built:
 

@@ -23,7 +23,7 @@ Also, when two followers are behind, the first to install its snapshot can compl
 
 ## Fix
 
-This bug is open. We built three forms of a fix, and kept none. In each, the sender read `TCP_INFO` and bounded the bytes that its socket held unacknowledged.
+It has since been [fixed in another way](../refilling.md#transfers-that-resume-and-spare-a-links-queue), and the two tests below are ordinary ones under new names. Before that we built three forms of a fix, and kept none. In each, the sender read `TCP_INFO` and bounded the bytes that its socket held unacknowledged.
 
 1. The bound was what had been acknowledged in the last 50 ms plus twice the least round trip, and at least 16 KiB. On a nearby link that keeps about 50 ms in the queue.
 2. The bound allowed 200 ms of queue, and never fell, so as to yield less to other traffic.

@@ -27,6 +27,8 @@ Saves wait for one Reclaim before a store counts as full. A small disk has more 
 
 ## Still open
 
+The two that concern snapshots have since been [closed](../refilling.md).
+
 - **Large files** that an earlier release wrote stay large, as do those of a large disk that has shrunk to very little: `TestKnownIssueOldValuesStayInAFileThatIsTooLargeToMove`.
 - **A disk with no room at all** cannot free any. Two ways were thought through, and not built. Holes punched in old values need no room, and would mend the large files too, but `fc763e37`'s check would take them for damage.
   A file in reserve gives its room to whichever program asks first.

@@ -18,6 +18,8 @@ var errQueueOverflowed = errors.New("the snapshot overflowed the link's queue, w
 type narrowLink struct {
 	bytesPerSecond   int
 	queue, roundTrip time.Duration
+	rivalDelay       time.Duration // for which other traffic keeps each Write waiting, from rivalAt on
+	rivalAt          time.Time
 	emptyAt          time.Time
 	greeting         []byte
 	acksAt           []time.Time
@@ -29,7 +31,11 @@ func (l *narrowLink) Write(p []byte) (int, error) {
 		return 0, errQueueOverflowed
 	}
 	l.emptyAt = time.Now().Add(wait)
-	l.acksAt = append(l.acksAt, l.emptyAt.Add(l.roundTrip))
+	ackAt := l.emptyAt.Add(l.roundTrip)
+	if time.Now().After(l.rivalAt) {
+		ackAt = ackAt.Add(l.rivalDelay)
+	}
+	l.acksAt = append(l.acksAt, ackAt)
 	return len(p), nil
 }
 
@@ -75,17 +81,29 @@ func TestSnapshotFillsANarrowLinkButNotItsQueue(t *testing.T) {
 		{15, narrowLink{bytesPerSecond: 1_000_000 / 8, queue: 500 * time.Millisecond}},
 		{150, narrowLink{bytesPerSecond: 10_000_000 / 8, queue: 200 * time.Millisecond, roundTrip: 80 * time.Millisecond}},
 	} {
-		view := viewOfFiles(t, c.files)
-		synctest.Test(t, func(t *testing.T) {
-			r := &Replica{ctx: t.Context(), inputs: newInputQueue(nil)}
-			close(r.inputs.ended) // there is no loop to ask, so a snapshot that gets to its end gives errStopped
-			c.link.greeting = append([]byte{snapshotAccepted}, make([]byte, 8)...)
-			began := time.Now()
-			err := r.sendInSegments(t.Context(), &c.link, view, func() (io.ReadWriteCloser, error) { return nil, errQueueOverflowed })
-			least := time.Duration(c.files*100_000) * time.Second / time.Duration(c.link.bytesPerSecond)
-			if took := time.Since(began); !errors.Is(err, errStopped) || took > least*5/4 {
-				t.Errorf("at %d bytes a second, sending gives %v after %v, and the link needs %v", c.link.bytesPerSecond, err, took, least)
-			}
-		})
+		c.link.wantToCarry(t, c.files, 1.25)
 	}
+}
+
+// The link's speed here is the share that TCP would get.
+func TestSnapshotIsNotStarvedByAConnectionThatFillsTheQueue(t *testing.T) {
+	link := narrowLink{bytesPerSecond: 10_000_000 / 8, queue: time.Hour, rivalDelay: 400 * time.Millisecond}
+	link.wantToCarry(t, 150, 1.5)
+}
+
+// wantToCarry sends a snapshot of so many files, which may take some times as long as the link needs.
+func (l *narrowLink) wantToCarry(t *testing.T, files int, times float64) {
+	view := viewOfFiles(t, files)
+	synctest.Test(t, func(t *testing.T) {
+		r := &Replica{ctx: t.Context(), inputs: newInputQueue(nil)}
+		close(r.inputs.ended) // there is no loop to ask, so a snapshot that gets to its end gives errStopped
+		began := time.Now()
+		l.greeting, l.rivalAt = append([]byte{snapshotAccepted}, make([]byte, 8)...), began.Add(3*time.Second)
+		err := r.sendInSegments(t.Context(), l, view, func() (io.ReadWriteCloser, error) { return nil, errQueueOverflowed })
+		time.Sleep(time.Until(l.emptyAt))
+		least := float64(files*100_000) / float64(l.bytesPerSecond)
+		if took := time.Since(began).Seconds(); !errors.Is(err, errStopped) || took > least*times {
+			t.Errorf("at %d bytes a second, sending gives %v after %.1f s, and the link needs %.1f", l.bytesPerSecond, err, took, least)
+		}
+	})
 }

@@ -6,7 +6,7 @@ package replica
 //   - The sender keeps what is unacknowledged. If the connection breaks it calls again, is told how many
 //     segments have come, and goes on from there. Neither end's store notices.
 //   - The sender has no more in flight than the link delivers in a moment. TCP alone would fill the link's
-//     queue, which the master's heartbeats share.
+//     queue, which the master's heartbeats share: see delaywindow.go.
 
 import (
 	"context"
@@ -27,29 +27,9 @@ const (
 	segmentsProtocol = 4
 
 	maxSegment = 512 << 10
-	minWindow  = 32 << 10
-	maxWindow  = 32 << 20
-	// maxQueueDelay is how long a snapshot may keep other messages waiting in a link's queue.
-	maxQueueDelay = pb.Heartbeat / 2
 	// maxResumeWait is the longest for which either end keeps a transfer whose connection has broken.
 	maxResumeWait = time.Minute
 )
-
-// A delayWindow bounds the bytes in flight. It grows while they wait in no queue, and shrinks while they do.
-type delayWindow struct {
-	bytes    int
-	quickest time.Duration // of any segment's round trips
-}
-
-func newDelayWindow() delayWindow { return delayWindow{bytes: minWindow, quickest: time.Hour} }
-
-func (w *delayWindow) acknowledge(bytes int, took time.Duration) {
-	w.quickest = min(w.quickest, took)
-	if took-w.quickest > maxQueueDelay { // mutant:P10-delayWindow
-		bytes = -bytes
-	}
-	w.bytes = min(max(w.bytes+bytes/2, minWindow), maxWindow)
-}
 
 type segment struct {
 	framed []byte
@@ -96,7 +76,7 @@ func (w *segmentWriter) start() error {
 	for w.acked < has { // mutant:S4-resume
 		w.release()
 	}
-	w.window = newDelayWindow()
+	w.window = delayWindow{bytes: minWindow}
 	for i := range w.unacked {
 		if err := w.send(&w.unacked[i]); err != nil {
 			return err
@@ -120,7 +100,7 @@ func (w *segmentWriter) release() {
 
 func (w *segmentWriter) Write(p []byte) (int, error) {
 	for rest := p; len(rest) > 0; {
-		if w.bytes >= w.window.bytes {
+		if !w.window.hasRoom(time.Now(), w.bytes) {
 			if _, err := w.takeWord(); err != nil {
 				return 0, err
 			}
@@ -130,7 +110,7 @@ func (w *segmentWriter) Write(p []byte) (int, error) {
 		if last := len(w.spare) - 1; last >= 0 {
 			framed, w.spare = w.spare[last][:0], w.spare[:last]
 		}
-		n := min(len(rest), w.window.bytes/4, maxSegment)
+		n := min(len(rest), w.window.nextSegment(time.Now(), w.bytes), maxSegment)
 		framed = append(binary.LittleEndian.AppendUint32(framed, uint32(n)), rest[:n]...)
 		rest = rest[n:]
 		w.unacked = append(w.unacked, segment{framed: framed})
@@ -148,7 +128,7 @@ func (w *segmentWriter) takeWord() (isOffered bool, _ error) {
 	case err != nil:
 		return false, w.resumeAfter(err)
 	case word == snapshotTaken && len(w.unacked) > 0:
-		w.window.acknowledge(len(w.unacked[0].framed), time.Since(w.unacked[0].sentAt))
+		w.window.acknowledge(time.Now(), w.unacked[0].sentAt, len(w.unacked[0].framed))
 		w.release()
 		return false, nil
 	default:
