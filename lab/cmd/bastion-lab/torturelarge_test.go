@@ -23,6 +23,7 @@ var asIfLarge = []overlay.Patch{
 	{File: "internal/server/workers/planner.go", Old: "leastPlanned = 8 << 10", New: "leastPlanned = 1"},
 	{File: "internal/core/relay/notice.go", Old: "cmp.Or(p.fixed, ", New: "cmp.Or(20*time.Millisecond, "},
 	{File: "internal/core/relay/sharedread.go", Old: "defaultShareFrom = 8", New: "defaultShareFrom = 2"},
+	{File: "internal/core/consensus/config.go", Old: "= 256 << 20", New: "= 64 << 10"}, // so that a replica which was away refills
 }
 
 // landmarks are lines that such a run must reach, with a condition true. Its servers log each time that they do.
@@ -57,6 +58,10 @@ func TestTortureAsIfLarge(t *testing.T) {
 			t.Fatal(err)
 		}
 		logs.Write(text)
+	}
+	drops := strings.Count(logs.String(), "dropping this replica's state")
+	if t.Logf("a replica dropped its state %d times", drops); drops == 0 {
+		t.Error("want a replica to drop its state")
 	}
 	for _, l := range landmarks {
 		const least = 20

@@ -128,6 +128,9 @@ func (r *replica) ToPeer(m *pb.PeerMessage) {
 	}
 	r.emit(func() {
 		r.transmit(m, to, dialled)
+		if m.Kind == pb.PeerMessage_HEARTBEAT {
+			r.maybeSendShortcut(m, to)
+		}
 		if m.Kind == pb.PeerMessage_HEARTBEAT && r.settings.repeatHeartbeats {
 			r.keepHeartbeat(m, to)
 		}

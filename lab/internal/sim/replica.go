@@ -303,6 +303,9 @@ func (r *replica) written(now clock.Instant, w consensus.Write) {
 	if w.Install {
 		r.reach(SnapshotInstalled)
 	}
+	if w.Install && w.Reset == nil {
+		r.reach(ShortcutInstalled)
+	}
 	if w.ReplacesStore() {
 		r.state, r.isDropping = r.incoming, false
 		r.forgetWrongState()

@@ -12,7 +12,7 @@ var seeds = flag.Uint64("seeds", 360, "how many seeds TestSeeds runs")
 var everyPath = []Path{
 	StaleClock, HeldSend, Overtaking,
 	Failover, HandedOver, TwoInOffice, MembersChanged, LogOverwritten, UnsyncedWriteLost, SnapshotInstalled, CrashInInstall, BadDiskRepaired,
-	SnapshotFromFollower, StateDropped, CrashInDrop, StartedRefilling, VotedRefilling,
+	SnapshotFromFollower, StateDropped, CrashInDrop, StartedRefilling, VotedRefilling, ShortcutInstalled,
 	WrongReplicaOutvoted, WrongEntryVoid, WokeWithOldClock,
 	ProofInherited, WitnessMetBadDisk, RestartedMajorityServed,
 	HeartbeatRepeated, PeerHungUp, AlarmRang, ConsensusOvertook, PlannedAhead, ShardAnsweredAside, ServedThroughGrayFailure, UnhealthyMasterReplaced,

@@ -3,6 +3,8 @@ package sim
 import (
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/consensus"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -17,6 +19,7 @@ const (
 	StateDropped         Path = "a follower dropped its state to refill"
 	CrashInDrop          Path = "crash between a drop's log and its store"
 	StartedRefilling     Path = "a replica started while it was refilling"
+	ShortcutInstalled    Path = "a snapshot took the place of a replay, and the log stayed"
 	VotedRefilling       Path = "a replica voted while it was refilling"
 )
 
@@ -77,6 +80,26 @@ func (r *replica) streamSnapshot(req consensus.SnapshotRequest, takes time.Durat
 				to.later(r.net.delay(), func() { end(true) })
 			})
 		})
+	})
+}
+
+// maybeSendShortcut sends one that no master has asked for, since no replica here is slow to apply its log.
+// The follower stops applying when the header comes, and so is behind the store that is read a moment later.
+func (r *replica) maybeSendShortcut(heartbeat *pb.PeerMessage, to *replica) {
+	if r.now >= r.settings.storm || !r.chance(r.settings.targetedFaultChance/200) {
+		return
+	}
+	header := proto.CloneOf(heartbeat)
+	header.Kind, header.Commit, header.ShortcutBytes = pb.PeerMessage_APPEND, 0, 1
+	canReach := func() bool { return to.up && r.net.reachable(r.machine, to.machine) && to.hears(r) }
+	if !canReach() {
+		return
+	}
+	to.post(func(now clock.Instant) { to.prepareForSnapshot(now, header) })
+	r.later(r.upTo(500*ms), func() {
+		if view := r.disk.saved; canReach() && r.node.CheckStore() == nil {
+			to.post(func(now clock.Instant) { to.offerSnapshot(now, consensus.SnapshotRequest{Header: header}, view) })
+		}
 	})
 }
 
