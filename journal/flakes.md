@@ -249,4 +249,5 @@ But in one later run beside two other packages, a sleeping goroutine was never o
 
 `make serving-test` failed once at `6527494d`, in "the master is slow, a follower is dead, and a proxy is cut off", beside "a large session ends", which was that cell's twelfth episode.
 The dead follower was started again, proved itself at once, and logged nothing more. The probe that makes a `PUT` at its HTTP port, with tries of 2 s, had no success for 58 s, and was then served.
-No session was lost, not even that of the probe pinned to the same replica, and no answer was wrong. **It is not traced.** That episode alone, on a new cell, passed in each of seven tries, and the whole series of that activity in each of three. The probe does not record why its tries failed.
+No session was lost, not even that of the probe pinned to the same replica, and no answer was wrong. **It is not traced.** That episode alone, on a new cell, passed in each of seven tries, and the whole series of that activity in each of three. The probe now logs why its tries fail.
+58 s is a lease and a grace period, so we suspect that the session which the port had just opened got no renewal. But 262 restarts of a follower, each with `PUT`s from its first moment, and most beside a handover or a master that was paused in bursts, did not show it: the longest took 6.7 s, on two crowded cores.

@@ -45,10 +45,13 @@ func put(ctx context.Context, browser *http.Client, files, path string) (receipt
 	request.Header.Set("If-None-Match", "*")
 	response, broken := browser.Do(request)
 	if broken != nil {
+		r.failure = broken.Error()
 		return r, nil //nolint:nilerr // an outcome like any other
 	}
 	defer response.Body.Close()
-	switch body, _ := io.ReadAll(response.Body); response.StatusCode {
+	body, _ := io.ReadAll(response.Body)
+	r.failure = fmt.Sprintf("%s: %s", response.Status, body)
+	switch response.StatusCode {
 	case http.StatusCreated:
 		r.err = nil
 		r.revision, err = strconv.ParseUint(strings.Trim(response.Header.Get("ETag"), `"`), 10, 64)

@@ -21,6 +21,7 @@ type receipt struct {
 	counted  bool // whether the same commit added one to the counter
 	revision uint64
 	err      error
+	failure  string // what an HTTP server said, if there is an error
 }
 
 const counter = "/ledger/counter"

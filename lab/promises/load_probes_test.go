@@ -114,12 +114,16 @@ func (ps *probes) start(p *probe, how string, door *process, opts ...bastion.Opt
 func (ps *probes) startOverHTTP(door *process) {
 	l, p := ps.load, &probe{only: door}
 	browser, scheme := l.cell.browser()
-	serial := 0
+	serial, said := 0, time.Duration(0)
 	l.repeat("the probe over HTTP at "+door.name, 400*time.Millisecond, func(ctx context.Context) error {
 		for began := l.now(); ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
 			serial++
 			r, err := put(ctx, browser, scheme+door.http+"/v1/files", fmt.Sprint("/ledger/probe-", door.name, "-", serial))
 			l.receipts.add(r)
+			if r.err != nil && l.now()-began > longestWait && l.now()-said > longestWait {
+				said = l.now()
+				l.t.Logf("at %v a PUT at %s still gets: %s", said, door.name, r.failure)
+			}
 			if err != nil || r.err == nil {
 				p.waits.add(span{began, l.now()})
 				return err
