@@ -20,6 +20,7 @@ type client struct {
 	id   uint64
 	conn system.Session
 
+	openedAt  history.Time
 	safeUntil atomic.Int64 // the furthest that the library has been seen to vouch for
 	mayExpire atomic.Bool  // we silenced it for long enough
 }
@@ -36,7 +37,7 @@ func (d *driver) dial(ctx context.Context, dialer system.Dialer, terms system.Te
 	if err != nil {
 		return nil, err
 	}
-	c := &client{driver: d, id: d.nextNumber(), conn: conn}
+	c := &client{driver: d, id: d.nextNumber(), conn: conn, openedAt: history.Now()}
 	c.noteLease()
 	return c, nil
 }
@@ -61,7 +62,7 @@ func (c *client) close(ctx context.Context) {
 	case err == nil:
 		record.Closed = history.Now()
 	case errors.Is(err, bastion.ErrExpired):
-		record.Lost = !c.mayExpire.Load()
+		record.Lost = !c.mayExpire.Load() && !c.predatesOutage()
 	case !c.mayExpire.Load():
 		c.meter.problem("close", err)
 	}

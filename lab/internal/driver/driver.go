@@ -57,6 +57,7 @@ type driver struct {
 	cache    cacheMeter
 	numbers  atomic.Uint64
 	width    int
+	outageAt atomic.Int64 // the history.Time at which the last began that ends every session
 }
 
 func newDriver(cfg Config) (*driver, error) {

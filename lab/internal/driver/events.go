@@ -16,7 +16,7 @@ import (
 func (sh *Shard) playEvents(ctx context.Context) {
 	for n, o := range sh.w.Schedule() {
 		drawn := sh.shuffleSlots(n, o) // which takes too long to be done when the fault is due
-		if (len(drawn) > 0 || o.Do == workload.Publish) && !sleepUntil(ctx, sh.begin.Add(o.Begin)) {
+		if (len(drawn) > 0 || o.Do == workload.Publish || sh.endsEverySession(o)) && !sleepUntil(ctx, sh.begin.Add(o.Begin)) {
 			return
 		}
 		var victims []*session
@@ -35,6 +35,10 @@ func (sh *Shard) playEvents(ctx context.Context) {
 		case workload.CrashClients, workload.LoseZone:
 			crash(victims...)
 			sh.background.Go(func() { sh.startBatch(ctx, n, victims, sh.begin.Add(o.End)) })
+		case workload.KillCell:
+			if sh.endsEverySession(o) {
+				sh.beginOutage(ctx, n, o)
+			}
 		default:
 		}
 	}

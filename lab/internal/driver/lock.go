@@ -91,7 +91,7 @@ func (t *lockClaim) lead(until history.Time, check bool) {
 		t.claim.Announced = written.End
 		t.hold(until, check)
 	}
-	if lost := t.lost || written.Outcome != history.Done || s.conn.Err() != nil; lost && !s.silenced.Load() {
+	if lost := t.lost || written.Outcome != history.Done || s.conn.Err() != nil; lost && !s.silenced.Load() && !s.predatesOutage() {
 		s.meter.update(func(p *figures.Part) { p.LeadersLost++ })
 	}
 	s.problem("resigning", t.end())

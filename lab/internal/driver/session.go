@@ -121,7 +121,7 @@ func (s *session) noteCached(path string) {
 
 // failureExpected reports whether the session's failures are of our own making.
 func (s *session) failureExpected() bool {
-	return s.silenced.Load() && (s.conn.Err() != nil || s.gate.isShut.Load())
+	return s.predatesOutage() || s.silenced.Load() && (s.conn.Err() != nil || s.gate.isShut.Load())
 }
 
 // awakeSince reports whether the session has not been silent since a time.
