@@ -253,6 +253,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [full-size](full-size.md) | the bottlenecks, in order |
 | [wakings](wakings.md), [cold-start](cold-start.md), [overload](overload.md), [crowds](crowds.md) | the next four: CPU, empty caches, too much work, and fan-out |
 | [herds-at-size](herds-at-size.md) | starvation, a herd and a mass expiry at a quarter of a region; windows that follow the load |
+| [one-window](one-window.md) | one window of credit, sized by the wait at the master; refusing only the excess; logins at one delay |
 | [overload-loops](overload-loops.md) | the ways in which overload fed itself, one queue and one limiter, and herds of each kind |
 | [shares](shares.md) | a share of memory and time for each principal, and what a bystander keeps beside a flood |
 | [lapse](lapse.md) | caches after a lapse, waits across a failover, and proxies that are hung or only busy |
