@@ -29,6 +29,8 @@ var table = []mutant{
 	{"L1", "a successor assumes its own length of cache lease", script("failover_shorter_lease"),
 		edit("L1-newSessionTable", "now.Add(time.Duration(old.GetCache()))", "now.Add(time.Duration(want.GetCache()))")},
 
+	{"F3", "a change is called refused though an earlier sending may have reached a master", catcher{"session", "TestAChangeWithNoDeadlineIsShedOnlyIfNoMasterMayHaveIt"},
+		edit("F3-shed", " && !c.mayHaveArrived()", "")},
 	{"L2", "the cache lease counts from the answer", catcher{"session", "TestLeasesRunFromTheSendLessDrift"},
 		edit("L2-extend", "max(l.cacheUntil, sentAt.Add(", "max(l.cacheUntil, l.now.Add(")},
 	{"L2", "the session lease counts from the answer", catcher{"session", "TestLeasesRunFromTheSendLessDrift"},

@@ -282,7 +282,7 @@ func (t *callTable) receive(r *pb.Reply, f *pb.ServerFrame) (expired bool) {
 	switch code := r.Error.GetCode(); {
 	case code == pb.Code_EXPIRED:
 		return true
-	case r.Error.GetShed() && (c.request.Timeout > 0 || c.request.MayShed) && !c.mayHaveArrived():
+	case r.Error.GetShed() && (c.request.Timeout > 0 || c.request.MayShed) && !c.mayHaveArrived(): // mutant:F3-shed
 		t.shed(c, retryAfter)
 	case code == pb.Code_OVERLOADED, r.Feed != nil && t.lease.state == Jeopardy: // no read is answered then (P5)
 		c.backoff = min(max(2*c.backoff, minBackoff, retryAfter), maxBackoff)
