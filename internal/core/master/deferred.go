@@ -28,12 +28,16 @@ type deferredCall struct {
 
 // deferCall keeps a call that takes so many bytes, or refuses it if there is no room.
 func (rd *reader) deferCall(from link.Caller, sess *state.Session, size int, decide func(clock.Instant, *state.Session)) {
+	rd.deferInFlow(sess.Token%deferredFlows, from, sess, size, decide)
+}
+
+func (rd *reader) deferInFlow(flow uint64, from link.Caller, sess *state.Session, size int, decide func(clock.Instant, *state.Session)) {
 	charge, ok := rd.admission.pools.fetches.Take(sess.Principal(), size+2*readOverhead)
 	if !ok {
 		from.Fail(rd.admission.pools.errFetchesFull)
 		return
 	}
-	rd.deferred.Push(sess.Principal(), sess.Token%deferredFlows, deferredCall{from, sess.Token, sess.Principal(), charge, decide})
+	rd.deferred.Push(sess.Principal(), flow, deferredCall{from, sess.Token, sess.Principal(), charge, decide})
 }
 
 // deferRead is a function of its own so that only a read which waits is moved to the heap.
@@ -43,7 +47,8 @@ func (rd *reader) deferRead(sess *state.Session, r shard.Read) {
 
 // deferChange keeps a change that has not been admitted. To the rest of the master it is one that the network has delayed.
 func (rd *reader) deferChange(since clock.Instant, from link.Caller, sess *state.Session, call linkCall) {
-	rd.deferCall(from, sess, call.change.size, func(now clock.Instant, sess *state.Session) {
+	flow := deferredFlows + sess.Token%deferredFlows // so that it waits behind no backlog of listings
+	rd.deferInFlow(flow, from, sess, call.change.size, func(now clock.Instant, sess *state.Session) {
 		if timeout := time.Duration(call.Request.Timeout); timeout > 0 && now.Sub(since) > timeout {
 			from.Fail(errOverloaded) // its caller has gone
 			return
