@@ -20,7 +20,11 @@ Each guessed from a round trip, and so took a longer network for a slower master
 
 ## Measurements
 
-@@
+These are on four cores of a machine whose load average was 40 to 130, so only large differences mean anything.
+
+Offered three times the most that it had made, by callers with no deadline, a cell used to leave changes unanswered for over 5 s. In two runs of 20 s it now made or refused each within that.
+After an outage of 66 s at scale 0.008, all 8,000 clients were current in new sessions 13.7 s after the replicas started, with no violation. Their first start took 4.5 s.
+Most of the difference came before the first login. In a shorter outage the clients dialled 31,000 times a second, nearly all at dead replicas, which filled the cores.
 
 ## What failed, and what we got wrong
 
@@ -39,6 +43,8 @@ Each guessed from a round trip, and so took a longer network for a slower master
 - **To refuse whoever has waited a second** would fail every bulk load with a fixed number of callers, and all that an outage has left. So only growth is refused. That has a price: the first callers
   of a threefold overload wait about 2 s before the queue settles at one. To call a queue slow only after a whole second made that over 5 s.
 - **A proxy cannot count large writers.** It reads their frames at a pace, so 200 of them looked like a growing queue, and one was refused. Only their own sessions bound them now.
+- **Changes that were put off first shared their flows with listings.** A hostile tenant's own creations then waited behind its floods, and `lab/hostile` failed, where a second run showed it stuck in filling the cell.
+  With flows of their own that step took 46 s. With refusals it took 119.
 - **Credit ahead of the poll was not built.** It would halve the time for which a batch is out, but credit is what bounds the outbox of a master that has no evidence. A limit by time
   would not do, since that master's clock may have stopped (L1). A window that nobody waits for needs no such change.
 - **The time to retry is in the frame.** In `Error` it would have been part of the log's format.
