@@ -63,9 +63,10 @@ func Start(ctx context.Context, cfg Config) (*Agent, error) {
 		return nil, err
 	}
 	a := &Agent{cfg: cfg, listener: listener, router: router{dial: cfg.Dial, principal: cfg.Principal}}
+	a.router.ask = func(ctx context.Context) { _, _ = a.current().Fetch(ctx, "/") } // any answer will do
 	ctx, cancel := context.WithTimeout(wire.WithErrand(ctx, wire.Errand{Connected: a.router.follow}), cfg.Timeout)
 	defer cancel()
-	// With pings the client leaves a hung server in time for a caller to renew even the shortest lease elsewhere.
+	// A caller that waits for a lock makes no new call, by which we could notice that its server has hung.
 	options := append([]bastion.Option{bastion.WithCacheSize(cfg.CacheBytes), bastion.WithIdlePing()}, cfg.Options...)
 	if a.client, err = bastion.Dial(ctx, cfg.Cell, options...); err != nil {
 		return nil, errors.Join(err, listener.Close())

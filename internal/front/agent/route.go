@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"sync/atomic"
+	"time"
 
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -22,7 +23,14 @@ type route struct {
 	end     context.CancelFunc
 }
 
+// lateGreeting is how long a server may take to greet a caller's connection before we doubt it.
+const lateGreeting = 100 * time.Millisecond
+
 type router struct {
+	// ask makes some call in the agent's own session. A client leaves a hung server soonest while a call of its own waits.
+	ask    func(context.Context)
+	asking atomic.Bool
+
 	dial      wire.Dialer
 	principal *pb.Principal
 	latest    atomic.Pointer[route] // set before the first session opens
@@ -47,12 +55,20 @@ func (r *router) connect(ctx context.Context, hello *pb.Hello) (net.Conn, *pb.We
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(to.life, cancel)()
+	defer time.AfterFunc(lateGreeting, func() { r.doubt(ctx) }).Stop()
 	nc, welcome, err := wire.Dial(ctx, r.dial, to.addr, hello)
 	if err != nil {
 		// One server's refusal is not the cell's answer to the call, so the error must not have its kind.
 		return nil, nil, fmt.Errorf("the agent's server did not take the call: %v", err) //nolint:errorlint // as above
 	}
 	return routedConn{nc, context.AfterFunc(to.life, func() { _ = nc.Close() })}, welcome, nil
+}
+
+func (r *router) doubt(ctx context.Context) {
+	if r.asking.CompareAndSwap(false, true) {
+		defer r.asking.Store(false)
+		r.ask(ctx)
+	}
 }
 
 // A routedConn is closed when its route ends.

@@ -94,9 +94,7 @@ final class Call {
       cancelAttempts();
     }
     if (answer.error() != null) {
-      // A server's own refusal says nothing of an attempt at another.
-      boolean mayBeItsOwn = answer.error().kind() == Kind.PERMISSION && sent > 1;
-      throw changes && mayBeItsOwn ? answer.error().inDoubt() : answer.error().rethrown();
+      throw answer.error().rethrown();
     }
     if (sent > 1 || renews) {
       servers.preferred = answer.server();
