@@ -79,7 +79,9 @@ func (conn *connector) dial(ctx context.Context) (*bastion.Client, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, conn.timeout)
 	defer cancel()
-	c, err := bastion.Dial(wire.WithErrand(ctx, wire.Errand{CellID: conn.cellID}), cell, opts...)
+	errand := wire.ErrandOf(ctx)
+	errand.CellID = conn.cellID
+	c, err := bastion.Dial(wire.WithErrand(ctx, errand), cell, opts...)
 	if err == nil && conn.lease != 0 && c.SessionLease() != conn.lease {
 		fmt.Fprintf(os.Stderr, "bastion: the cell does not allow a lease of %v, and has granted %v\n", conn.lease, c.SessionLease())
 	}

@@ -74,7 +74,7 @@ Exit status: 0 done; 1 a definite no (absent, conflict, busy, stale); 2 bad usag
 	flags.Var((*zoneName)(&g.conn.zone), "zone", "the zone that this machine is in; clients prefer a proxy in their own")
 	flags.BoolVar(&g.out.json, "json", false, "print results, and a server's log, as JSON")
 
-	addGroup(root, "Files", g.get(), g.put(), g.add(), g.stat(), g.ls(), g.mkdir(), g.rm(), g.watch(), g.export(), g.importCommand())
+	addGroup(root, "Files", g.get(), g.put(), g.add(), g.stat(), g.ls(), g.mkdir(), g.rm(), g.watch(), g.export(), g.importCommand(), g.mirror())
 	addGroup(root, "History", g.history(), g.revert())
 	addGroup(root, "Locks", g.lock(), g.check())
 	addGroup(root, "Leaders and groups", g.elect(), g.leader(), g.join(), g.group(), g.dns())

@@ -1,0 +1,127 @@
+package mirror
+
+// When the source's feed cannot say what has changed, a runner compares the two trees by their checksums, and reads only
+// the files that differ. A file that has changed again by then is passed over, since the feed will bring it. So the copy
+// is whole once the feed has passed the revision that the source had at the end.
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/name"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// fetchers is how many files are read from the source at once.
+const fetchers = 32
+
+// compare makes the copy like the source. It returns the revision of the source from which the copy will be whole.
+func compare(ctx context.Context, source *bastion.Client, w *writer, have bastion.Tree) (wholeFrom uint64, err error) {
+	want, err := source.ReadTree(ctx, w.root, bastion.WithoutContents())
+	if err != nil {
+		return 0, err
+	}
+	if want.Unreadable > 0 {
+		return 0, errUnreadable("some of " + w.root)
+	}
+	w.record.State = Copying
+	if err := w.flush(ctx); err != nil {
+		return 0, err
+	}
+	if err := w.add(ctx, w.prune(have, want)); err != nil {
+		return 0, err
+	}
+	passedOver := false
+	for some := range slices.Chunk(differing(w.root, have, want), maxSteps) {
+		files, err := fetch(ctx, source, some, want)
+		if err != nil {
+			return 0, err
+		}
+		for i, path := range some {
+			if files[i] == nil {
+				passedOver = true
+			} else if err := w.add(ctx, w.become(path, kindOf(files[i].Dir, false), files[i].Bytes())); err != nil {
+				return 0, err
+			}
+		}
+	}
+	w.record.Revision = want.Revision
+	if !passedOver {
+		return want.Revision, nil
+	}
+	now, err := nextPage(ctx, source, position{root: w.root, statOnly: true}, false)
+	return now.through, err
+}
+
+// prune returns the edits that delete what the source lacks, and give the rest the copy's ACL.
+func (w *writer) prune(have, want bastion.Tree) (edits []edit) {
+	paths := slices.Sorted(maps.Keys(w.nodes))
+	for _, path := range slices.Backward(paths) {
+		if kindIn(want, w.root, path) != w.nodes[path] {
+			edits = append(edits, w.become(path, absent, nil)...)
+		}
+	}
+	for _, path := range paths {
+		if f, _ := have.Get(path); w.nodes[path] != absent && f.ACL != w.acl {
+			edits = append(edits, edit{op: bastion.OpSetACL(path, w.acl), path: path, bytes: len(path) + editFraming})
+		}
+	}
+	return edits
+}
+
+// kindIn returns what a copy of a tree has at a path.
+func kindIn(tree bastion.Tree, root, path string) kind {
+	f, exists := tree.Get(path)
+	dir, _ := name.Split(path)
+	if above, _ := tree.Get(dir); !exists || path != root && !above.Dir {
+		return absent
+	}
+	return kindOf(f.Dir, f.Ephemeral)
+}
+
+// differing returns the paths that the copy lacks, or has other contents at, with each directory before what is in it.
+func differing(root string, have, want bastion.Tree) (paths []string) {
+	for path, f := range want.All() {
+		old, _ := have.Get(path)
+		kind := kindIn(want, root, path)
+		isSame := kind == kindIn(have, root, path) && (f.Dir || f.Checksum == old.Checksum && f.Size == old.Size)
+		if kind != absent && !isSame {
+			paths = append(paths, path)
+		}
+	}
+	return paths
+}
+
+// fetch returns nodes of a tree with their contents, or nil for each that has changed since.
+func fetch(ctx context.Context, source *bastion.Client, paths []string, tree bastion.Tree) ([]*bastion.File, error) {
+	files := make([]*bastion.File, len(paths))
+	var all errgroup.Group
+	all.SetLimit(fetchers)
+	for i, path := range paths {
+		listed, _ := tree.Get(path)
+		if listed.Size == 0 {
+			files[i] = &listed
+			continue
+		}
+		all.Go(func() error {
+			f, err := source.Fetch(ctx, path)
+			if err == nil && f.Generation == listed.Generation {
+				files[i] = &f
+			}
+			if errors.Is(err, bastion.ErrNotFound) || errors.Is(err, bastion.ErrIsDir) || errors.Is(err, bastion.ErrNotDir) {
+				return nil
+			}
+			return err
+		})
+	}
+	return files, all.Wait()
+}
+
+func errUnreadable(what string) error {
+	return pb.Errorf(pb.Code_PERMISSION, "the runner may not read %s in the source, so a copy would lack it; let it, or mirror a smaller subtree", what)
+}

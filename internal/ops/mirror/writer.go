@@ -1,0 +1,197 @@
+package mirror
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/name"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// What a transaction has room for, beside the record.
+const (
+	maxSteps    = pb.MaxOps - 1
+	maxBytes    = pb.MaxRequest - 16<<10
+	editFraming = 512 // the most that an edit takes beside its path and contents
+)
+
+// A kind is what a path of the copy is.
+type kind int
+
+const (
+	absent kind = iota
+	file
+	directory
+)
+
+// An edit is a change to one path of the copy.
+type edit struct {
+	op      bastion.Op
+	setsACL bool // as well, which only the root needs
+	path    string
+	bytes   int
+	// isWrite says that it only replaces a file's contents, so that a later such edit can take its place.
+	isWrite bool
+}
+
+func (e edit) steps() int {
+	if e.setsACL {
+		return 2
+	}
+	return 1
+}
+
+// A writer gathers the source's revisions into the destination's transactions. After an error it is of no more use.
+type writer struct {
+	cell *bastion.Client
+	lock bastion.Sequencer
+	root string
+	acl  bastion.ACL
+
+	// These two are as they will be once the batch has been committed.
+	record Record
+	nodes  map[string]kind
+
+	batch        []edit
+	steps, bytes int
+	writes       map[string]int // where in the batch each path's last edit is, if that is a write
+	committed    []uint64       // our own revisions that the destination's feed has yet to show
+}
+
+// become returns the edits that make a path what the source has, and takes them to be made. A directory that goes must be empty by then.
+func (w *writer) become(path string, want kind, contents []byte) (edits []edit) {
+	if dir, _ := name.Split(path); path != w.root && w.nodes[dir] != directory {
+		return nil // ZooKeeper's nodes are the children of files
+	}
+	add := func(op bastion.Op, bytes int) {
+		edits = append(edits, edit{op: op, path: path, bytes: 2*len(path) + bytes + editFraming})
+	}
+	was := w.nodes[path]
+	if was != want && was != absent {
+		add(bastion.OpDelete(path), 0)
+		delete(w.nodes, path)
+	}
+	switch {
+	case want == file:
+		add(bastion.OpWrite(path, contents), len(contents))
+		edits[len(edits)-1].isWrite = true
+	case want == directory && was != want:
+		add(bastion.OpMkdir(path), 0)
+	default:
+		return edits
+	}
+	w.nodes[path] = want
+	edits[len(edits)-1].setsACL = path == w.root && was != want
+	return edits
+}
+
+// editsFor returns those of one revision: what goes, from the leaves up, and then what comes.
+func (w *writer) editsFor(changes []*pb.FeedChange) (edits []edit) {
+	changes = slices.DeleteFunc(slices.Clone(changes), func(c *pb.FeedChange) bool { return c.Kind == pb.FeedChange_ACL_SET })
+	slices.SortFunc(changes, func(a, b *pb.FeedChange) int { return strings.Compare(a.Path, b.Path) })
+	wanted := func(c *pb.FeedChange) kind {
+		if c.Kind == pb.FeedChange_DELETED {
+			return absent
+		}
+		return kindOf(c.Stat.GetDir(), c.Stat.GetEphemeral())
+	}
+	for _, c := range slices.Backward(changes) {
+		if w.nodes[c.Path] != wanted(c) {
+			edits = append(edits, w.become(c.Path, absent, nil)...)
+		}
+	}
+	for _, c := range changes {
+		edits = append(edits, w.become(c.Path, wanted(c), c.Contents)...)
+	}
+	return edits
+}
+
+func kindOf(isDir, isEphemeral bool) kind {
+	switch {
+	case isDir:
+		return directory
+	case isEphemeral:
+		return absent
+	}
+	return file
+}
+
+// add puts edits in one transaction if they fit in one, and otherwise marks the copy Copying. The caller then says what the record is after them.
+func (w *writer) add(ctx context.Context, edits []edit) error {
+	if len(w.batch) > 0 && !w.hasRoom(edits...) { // mutant:mirror-whole
+		if err := w.flush(ctx); err != nil {
+			return err
+		}
+	}
+	for _, e := range edits {
+		if !w.hasRoom(e) {
+			w.record.State = Copying // mutant:mirror-split
+			if err := w.flush(ctx); err != nil {
+				return err
+			}
+		}
+		w.append(e)
+	}
+	return nil
+}
+
+func (w *writer) hasRoom(edits ...edit) bool {
+	steps, bytes := w.steps, w.bytes
+	for _, e := range edits {
+		steps += e.steps()
+		bytes += e.bytes
+	}
+	return steps <= maxSteps && bytes <= maxBytes
+}
+
+func (w *writer) append(e edit) {
+	w.bytes += e.bytes
+	if at, ok := w.writes[e.path]; ok && e.isWrite {
+		w.bytes -= w.batch[at].bytes
+		e.setsACL = w.batch[at].setsACL
+		w.batch[at] = e
+		return
+	}
+	delete(w.writes, e.path)
+	if e.isWrite {
+		w.writes[e.path] = len(w.batch)
+	}
+	w.batch = append(w.batch, e)
+	w.steps += e.steps()
+}
+
+// flush commits the batch, and the record with it.
+func (w *writer) flush(ctx context.Context) error {
+	ops := []bastion.Op{w.record.write(w.root, bastion.IfHeld(w.lock))}
+	for _, e := range w.batch {
+		ops = append(ops, e.op)
+		if e.setsACL {
+			ops = append(ops, bastion.OpSetACL(e.path, w.acl))
+		}
+	}
+	revision, err := w.cell.Commit(ctx, ops...)
+	if err != nil {
+		return err
+	}
+	w.record.generation = revision
+	if len(w.batch) > 0 {
+		w.committed = append(w.committed, revision)
+	}
+	w.discard()
+	return nil
+}
+
+func (w *writer) discard() {
+	w.batch = w.batch[:0]
+	w.steps, w.bytes = 0, 0
+	clear(w.writes)
+}
+
+// isOwn reports whether a change that the destination's feed shows was ours. The feed shows them in order.
+func (w *writer) isOwn(revision uint64) bool {
+	at, found := slices.BinarySearch(w.committed, revision)
+	w.committed = w.committed[at:]
+	return found
+}

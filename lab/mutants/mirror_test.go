@@ -1,0 +1,15 @@
+package mutants
+
+func init() {
+	refusals := catcher{"mirror", "TestRefusals"}
+	table = append(table, []mutant{
+		{"mirror", "half of a transaction passes for a whole copy", catcher{"mirror", "TestLargestTransactionIsNeverSeenInPart"}, skip("mirror-split")},
+		{"mirror", "a copy is whole before the feed has brought what was passed over", catcher{"mirror", "TestCopyIsWholeOnlyOnceTheFeedHasPassedTheComparison"},
+			edit("mirror-wholeFrom", "revision >= wholeFrom", "true")},
+		{"mirror", "a transaction that fits is split", catcher{"mirror", "TestOnlyATransactionThatDoesNotFitIsSplit"}, never("mirror-whole")},
+		{"mirror", "a runner writes over a promotion", catcher{"mirror", "TestRunnerThatIsCutOffCannotUndoAPromotion"}, skip("mirror-record")},
+		{"mirror", "a runner takes another source", refusals, edit("mirror-source", `record.State != ""`, "false")},
+		{"mirror", "a runner deletes what the destination had", refusals, never("mirror-empty")},
+		{"mirror", "a file that becomes unreadable is deleted", refusals, never("mirror-unreadable")},
+	}...)
+}
