@@ -42,7 +42,7 @@ func (rd *reader) deferInFlow(flow uint64, from link.Caller, sess *state.Session
 
 // deferRead is a function of its own so that only a read which waits is moved to the heap.
 func (rd *reader) deferRead(sess *state.Session, r shard.Read) {
-	rd.deferCall(r.Caller, sess, r.SizeVT(), func(now clock.Instant, _ *state.Session) { rd.read(now, r) })
+	rd.deferCall(r.Caller, sess, r.SizeVT()+r.Fetched.Size(), func(now clock.Instant, _ *state.Session) { rd.read(now, r) })
 }
 
 // deferChange keeps a change that has not been admitted. To the rest of the master it is one that the network has delayed.

@@ -19,7 +19,10 @@ const (
 	// The shards share maxFetches that may be under way, but each may have leastFetches.
 	maxFetches   = 16
 	leastFetches = 4
+	// A Fetch is full at so many files, or bytes. No more are begun while maxHeldBytes have come and wait for their shard.
 	fetchFiles   = 64
+	fetchBytes   = 1 << 20
+	maxHeldBytes = leastFetches * fetchBytes
 	// fetchCost makes principals take turns, whatever the sizes of their files.
 	fetchCost = 4 << 10
 	// fetchedOverhead is what it takes to keep a file, beyond its contents.
@@ -44,9 +47,10 @@ type wantedFile struct {
 
 // A fetchTable has one shard's wanted files. It keeps the latest to be found, for their next readers.
 type fetchTable struct {
-	byPath  flat.Map[string, *wantedFile]
-	unasked share.Queue[uint64, *wantedFile] // by session
-	room    int                              // for more Fetches
+	byPath    flat.Map[string, *wantedFile]
+	unasked   share.Queue[uint64, *wantedFile] // by session
+	room      int                              // for more Fetches
+	heldBytes int                              // by reads that have been resumed, and not yet decided
 
 	unchecked shard.Queue[*wantedFile]
 	checkedAt uint64 // the state's revision
@@ -91,19 +95,20 @@ func (rd *reader) awaitContents(sess *state.Session, r shard.Read, file *state.L
 		t.unasked.Push(sess.Principal(), sess.Token%deferredFlows, w)
 		t.unchecked.Push(w)
 	}
-	r.Fetched = nil
 	w.reads = append(w.reads, r)
 }
 
 // askForContents begins as many Fetches as there is room for.
 func (w *worker) askForContents() {
-	for t := &w.reader.fetches; t.room > 0 && t.unasked.Len() > 0; {
+	for t := &w.reader.fetches; t.room > 0 && t.unasked.Len() > 0 && t.heldBytes < maxHeldBytes; { // mutant:P11-heldBytes
 		n := min(t.unasked.Len(), fetchFiles)
 		f := &Fetch{Files: make([]*state.Fetch, 0, n), wanted: make([]*wantedFile, 0, n), worker: w}
-		for t.unasked.Len() > 0 && len(f.Files) < n {
+		for bytes := 0; t.unasked.Len() > 0 && len(f.Files) < n && bytes < fetchBytes; {
 			t.unasked.Pop(func(file *wantedFile) int {
 				if !file.isOver {
-					f.Files, f.wanted = append(f.Files, file.fetch), append(f.wanted, file)
+					f.Files = append(f.Files, file.fetch)
+					f.wanted = append(f.wanted, file)
+					bytes += file.fetch.Size()
 				}
 				return fetchCost
 			})
@@ -144,6 +149,7 @@ func (w *worker) takeFetched(f *Fetch) {
 		for i := range file.reads {
 			file.reads[i].Fetched = file.fetch
 		}
+		t.heldBytes += len(file.reads) * file.fetch.Size()
 		w.shard.Resume(file.reads)
 		file.reads, file.isOver = nil, true
 		t.keep(file)
@@ -160,6 +166,7 @@ func (t *fetchTable) keep(w *wantedFile) {
 		if t.byPath.Get(oldest.fetch.Path) == oldest {
 			t.byPath.Delete(oldest.fetch.Path)
 		}
+		oldest.fetch = nil // it may still be among the unchecked
 	}
 }
 

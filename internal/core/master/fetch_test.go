@@ -1,6 +1,7 @@
 package master_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -11,34 +12,92 @@ import (
 )
 
 func TestReadsWhoseContentsCrowdEachOtherOutAreFetchedOnce(t *testing.T) {
-	r := newRig(t, version.Floor)
-	r.state = state.NewWith(state.ContentsLimits{}) // so none is kept
+	const files = 4
+	contents := []byte("contents")
+	r, sess := spilledFiles(t, state.ContentsLimits{}, files, contents) // so none is kept
+	for i := range files {
+		r.send(sess, &pb.Request{Read: &pb.Read{Name: fmt.Sprint("/", i)}})
+	}
+	r.runAside()
+	r.answerFetches(contents)
+	if r.runAside(); r.open != 0 {
+		t.Fatalf("%d reads are unanswered", r.open)
+	}
+}
+
+// spilledFiles returns a rig whose shards run on demand, with a session and so many files that are in the store alone.
+func spilledFiles(t *testing.T, limits state.ContentsLimits, files int, contents []byte) (r *rig, sess uint64) {
+	r = newRig(t, version.Floor)
+	r.state = state.NewWith(limits)
 	r.shards = master.Shards{Count: 2, LightLoad: master.NeverLight, Runner: &r.runner}
 	r.takeOver()
-	sess, contents := r.sessions("p", 1)[0], []byte("contents")
-	paths := []string{"/a", "/b", "/c", "/d"}
-	for _, path := range paths {
-		r.must(sess, txn(&pb.Op{Kind: pb.Op_WRITE, Path: path, Contents: contents}))
+	sess = r.sessions("p", 1)[0]
+	for i := range files {
+		r.must(sess, txn(&pb.Op{Kind: pb.Op_WRITE, Path: fmt.Sprint("/", i), Contents: contents}))
 	}
 	r.state.TakeChanges()
 	r.state.Saved()
-	phase := func() {
-		for range 2 {
-			r.now = r.now.Add(2 * time.Millisecond)
-			r.turn()
-		}
+	return r, sess
+}
+
+// runAside takes enough turns for the shards to be woken, and for their results to be taken.
+func (r *rig) runAside() {
+	for range 2 {
+		r.now = r.now.Add(2 * time.Millisecond)
+		r.turn()
 	}
-	for _, path := range paths {
-		r.send(sess, &pb.Request{Read: &pb.Read{Name: path}})
-	}
-	phase()
+}
+
+// answerFetches returns how many files were asked for.
+func (r *rig) answerFetches(contents []byte) (files int) {
 	for _, f := range r.master.TakeFetches() {
 		for _, file := range f.Files {
 			file.SetFound(contents)
 		}
 		f.Deliver()
+		files += len(f.Files)
 	}
-	if phase(); r.open != 0 {
-		t.Fatalf("%d reads are unanswered", r.open)
+	return files
+}
+
+func TestFetchedFileIsKeptForItsNextReader(t *testing.T) {
+	contents := make([]byte, 1000)
+	r, sess := spilledFiles(t, state.ContentsLimits{Recent: 4 * len(contents)}, 5, contents)
+	for _, want := range []int{1, 0} {
+		r.send(sess, &pb.Request{Read: &pb.Read{Name: "/0"}})
+		r.runAside()
+		files := r.answerFetches(contents)
+		if r.runAside(); files != want || r.open != 0 {
+			t.Fatalf("%d files were fetched, and not %d; %d reads are unanswered", files, want, r.open)
+		}
+	}
+}
+
+// P11: the reads that wait are charged only for themselves.
+func TestContentsDoNotPileUpAtAShardThatIsBehind(t *testing.T) {
+	const files = 200
+	contents := make([]byte, 256<<10)
+	r, sess := spilledFiles(t, state.ContentsLimits{}, files, contents)
+	for i := range files {
+		r.send(sess, &pb.Request{Read: &pb.Read{Name: fmt.Sprint("/", i)}})
+	}
+	r.runAside()
+	r.runner.stalled = true
+	fetched := 0
+	for range 10 {
+		fetched += r.answerFetches(contents)
+		r.master.Tick(r.now) // which takes the shards' mail and their results
+		r.master.Collect(r.now)
+	}
+	if fetched*len(contents) > 16<<20 {
+		t.Errorf("%d files were fetched, and no read was answered", fetched)
+	}
+	r.runner.stalled = false
+	for rounds := 0; r.open > 0; rounds++ {
+		if rounds == files {
+			t.Fatalf("%d reads are unanswered", r.open)
+		}
+		r.runAside()
+		r.answerFetches(contents)
 	}
 }

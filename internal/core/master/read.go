@@ -55,6 +55,7 @@ func newReader(in *intake, diag *diagnostics, shards int) *reader {
 
 // park charges for a read that is to wait until it is resumed, and reports whether there was room.
 func (rd *reader) park(pool *share.Pool, sess *state.Session, r *shard.Read) (ok bool) {
+	r.Fetched = nil // they would be kept at no charge
 	r.Charge, ok = pool.Take(sess.Principal(), r.SizeVT()+zkWeight(r.ZK)+readOverhead)
 	if ok {
 		rd.parked.Add(1)
@@ -209,6 +210,7 @@ func (rd *reader) makeAnswer(now clock.Instant, sess *state.Session, r *shard.Re
 // unpark gives back what a parked read was charged.
 func (rd *reader) unpark(r *shard.Read) {
 	rd.parked.Add(-1)
+	rd.fetches.heldBytes -= r.Fetched.Size()
 	r.Charge.Release()
 }
 

@@ -22,6 +22,14 @@ func newFetch(path string, n *node) *Fetch {
 // Key returns that of the record to be read.
 func (f *Fetch) Key() string { return contentsKey(f.Path) }
 
+// Size returns that of the contents that it is for, or zero if it is nil.
+func (f *Fetch) Size() int {
+	if f == nil {
+		return 0
+	}
+	return f.expected.Size
+}
+
 // SetFound takes the value at Key, or nil if there is none, and keeps it. It uses nothing but the Fetch.
 func (f *Fetch) SetFound(value []byte) {
 	f.found = value
