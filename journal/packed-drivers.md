@@ -3,8 +3,8 @@
 [Packed](packed.md) drivers took 18 to 23 cores and 70 GiB at scale 1, and stood still for up to 0.6 s, which lapsed their own caches. So no run could show what the master can do.
 The aim was 12 cores, 45 GiB and a delay under 10 ms at p99, to keep up at `--rate 2`, and a run of well under ten minutes.
 
-**In short.** The one whole run at scale 1 was made after the first step. The drivers took 14 cores and 50 to 62 GiB, and were still up to 475 ms late. **So it missed every aim but the run's length,** and it was a short run.
-The cause of that delay was then found and removed, but only small runs have followed. `--rate 2` was not tried.
+**In short.** The one whole run at scale 1 was made after the first step. The drivers took 14 cores and 50 to 62 GiB, and were still up to 475 ms late. **So it missed the aims.** It took nine minutes, but played for 40 s and not 105.
+What we take for the cause of that delay was then removed, but only small runs have followed. The last had 2.5 GiB for 50,000 sessions, no lapse, and a delay of 22 ms at p99 and 61 at most. `--rate 2` was not tried.
 
 ## Scale 1, after the first step
 
@@ -27,7 +27,7 @@ Scale 1 had an idle virtual machine with 32 cores of an AMD EPYC (family 25), th
 Profiles are of **a small run:** one driver with 50,000 sessions, which is a twentieth of `region`, but with more files, so that as few names are shared as at scale 1.
 It had four cores of a very busy machine, with the replicas. Its bytes can be trusted. Its CPU and its delays cannot, so most changes have no figure for those.
 
-## The stalls were waits for the collector
+## Stalls, and waits for the collector
 
 We had taken them for a want of threads. With `GODEBUG=gctrace=1`, and a line for each late batch, the goroutine that rings all alarms was 315 ms late in a collection that had 372 ms of assists.
 Go makes a goroutine that allocates pay for it with marking, or wait, and the nearer the heap is to its goal the more. One such goroutine stands for all of a driver's sessions.
