@@ -4,7 +4,7 @@
 where it cost 19, against a roofline of 2. A lone caller is no slower. The coordinator still invalidates, orders, installs and replies.
 
 **A real fleet gained far less.** [On 32 cores](runs/after-the-stages.md), at 16,500 changes a second, the median wait fell from 20 ms to 12 for a third more CPU, but the coordinator was still 81% busy, where it had been 92%.
-A burst of 40,000 was served no better. So the benchmark leaves out much of what that goroutine does or waits for: profile such a run before believing the last section. Scale 1 has not been run.
+A burst of 40,000 was served no better. So the benchmark leaves out much of what that goroutine does or waits for: profile such a run before believing the last section. [That was done later](master-waits.md), and changed how shards are stopped and woken.
 
 ## The problem
 
