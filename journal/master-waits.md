@@ -2,7 +2,7 @@
 
 **In short.** The [master in stages](stages.md) was not short of CPU. Its coordinator and its shards took turns where they were meant to overlap, all of them queued for eight threads,
 and every fetch from the store went round through the coordinator. With those mended, `first-reads` is served at its full 300,000 a second, where it had 151,000.
-**`region` at scale 1 still misses its marks:** on eight cores the master keeps up with the steady load in one run of two, and with the burst in none.
+**`region` at scale 1 still misses its marks:** on eight cores the master barely keeps up with the steady load, and never with the burst. It was not timed on more.
 
 ## The question for several machines
 
@@ -62,7 +62,10 @@ to flush renewals without looking at that queue, and to let the coordinator take
 | the first three changes, and threads. Only 11 of the 20 drivers had logged in. | | 17,700, of 30,000 | 25 |
 | and results beside the shards, and spinning, with the proxies' window for logins left open | 24,400; 0.39 s | 42,400 | 26 |
 | the same a little later, while the store's check ran | **22,900, falling behind** | 20,300 | 26 |
-ROW
+| all the changes | 19,600 to 25,200 in each 5 s; 2.3 s | 19,000 to 34,000 | 26 |
+
+In the last run the threads went between 9 and 17 every 5 s. **That made no difference:** the burst's means were 28,200 and 27,300, and the process never had more than 5.5 cores.
+So these machines are full, and the coordinator then gets half of a core. The steady load takes 4.5. In that run 60,000 sessions a second logged in at first, and the million had their 11 million watches after about 55 s.
 
 | `first-reads`, on the same machines | reads a second | the master's cores | p50, p99 and worst second of reads, ms |
 |---|---|---|---|
@@ -88,7 +91,7 @@ A lone caller, in two cells of three that ran at once on a crowded machine, thre
 
 ## What to build next
 
-1. **Let the stages go before the background.** When cores are short, the history, compactions, fetches and the collector hold Go's threads for 10 ms at a time, and each install waits for the last shard to get one.
+1. **Let the stages go before the background.** When cores are short, the history, compactions, fetches and the collector take about two of them, and each install waits for the last shard to get one.
    One busy core more was enough to make the fourth row above. Go has no priorities, so those jobs must pace themselves by the master's load.
 2. Tick in the stop of an install. Under overload that would halve the stops.
 3. Keep files of up to 512 bytes in memory. By the sizes in `first-reads` that spares two thirds of its fetches, and by those in `region` it costs each replica about 850 MB.
