@@ -308,5 +308,6 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [zookeeper-watches-that-never-lie](zookeeper-watches-that-never-lie.md) | which watches ZooKeeper's ACL binds, a note that cannot be kept, and signed numbers |
 | [zookeeper-marks](zookeeper-marks.md) | ZooKeeper's port beside ZooKeeper and at full size; long names, and many ephemeral nodes |
 | [java](java.md) | a library with no dependency and no cache, and one rule for finding a server |
+| [agent](agent.md) | cached reads for every language, whose session holds a lock, and who may call |
 | [mirror-between-cells](mirror-between-cells.md) | a copy whose every transaction writes its record, and its lag |
 | [releasing](releasing.md) | a version without tags, packages, `bastion roll`, Kubernetes and the role for backups |

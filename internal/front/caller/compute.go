@@ -21,13 +21,19 @@ func newCPUShare() cpuShare {
 	return cpuShare{fair.NewDutyCycle(restFactor), fair.NewCPUScheduler(max(1, tuning.UsualThreads()/4))}
 }
 
+// IsPaced reports whether the request that has this context must wait for turns.
+func IsPaced(ctx context.Context) bool {
+	c, metered := ctx.Value(connKey{}).(*meteredConn)
+	return metered && c.paced
+}
+
 // Compute calls f when it is the turn of the caller whose request has this context, unless that ends first.
 // It is for work that may take milliseconds, such as decoding a large message. Others wait for f, so it must not block.
 func Compute(ctx context.Context, f func() error) error {
-	c, metered := ctx.Value(connKey{}).(*meteredConn)
-	if !metered || !c.paced {
+	if !IsPaced(ctx) {
 		return f()
 	}
+	c := ctx.Value(connKey{}).(*meteredConn)
 	rest := c.cpu.duty.Enter(ctx, c.owner.Group)
 	if rest == nil {
 		return ctx.Err()

@@ -6,6 +6,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/tallowmere/bastion/internal/front/caller"
 	"github.com/tallowmere/bastion/internal/front/gateway/api"
 )
 
@@ -55,15 +56,28 @@ func proceduresOf(s api.BastionHandler) procedures {
 
 var interceptors = connect.WithInterceptors(translator{}, connect.UnaryInterceptorFunc(refuseUnreadGuards))
 
-func (p procedures) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	newHandler := p[r.URL.Path]
-	if newHandler == nil {
-		http.NotFound(w, r)
-		return
+// handler serves all the procedures. Callers that take no turns share their handlers, since making one is half the work of a cached read.
+func (p procedures) handler() http.HandlerFunc {
+	handlerFor := func(call context.Context, procedure string) *connect.Handler {
+		return p[procedure](procedure, bounded(call, maxMessage), interceptors)
 	}
-	if r.URL.Path == api.BastionPollProcedure {
-		w, r = allowPadding(w, r)
+	shared := map[string]*connect.Handler{}
+	for procedure := range p {
+		shared[procedure] = handlerFor(context.Background(), procedure)
 	}
-	newHandler(r.URL.Path, bounded(r.Context(), maxMessage), interceptors).ServeHTTP(w, r)
-	breakOffIfFailed(w)
+	return func(w http.ResponseWriter, r *http.Request) {
+		handler := shared[r.URL.Path]
+		if handler == nil {
+			http.NotFound(w, r)
+			return
+		}
+		if r.URL.Path == api.BastionPollProcedure {
+			w, r = allowPadding(w, r)
+		}
+		if caller.IsPaced(r.Context()) {
+			handler = handlerFor(r.Context(), r.URL.Path)
+		}
+		handler.ServeHTTP(w, r)
+		breakOffIfFailed(w)
+	}
 }
