@@ -15,6 +15,7 @@ import (
 	"github.com/tallowmere/bastion/internal/front/zookeeper"
 	"github.com/tallowmere/bastion/internal/net/trust"
 	"github.com/tallowmere/bastion/internal/net/wire"
+	"github.com/tallowmere/bastion/internal/server/crash"
 	"github.com/tallowmere/bastion/internal/server/replica"
 	"github.com/tallowmere/bastion/internal/server/tuning"
 )
@@ -65,6 +66,11 @@ func (h *host) run(title, addr string, heap tuning.Heap, start func(fail func(er
 	if err := h.secure(addr, h.http, h.zooKeeper); err != nil {
 		return err
 	}
+	stopHolder, err := crash.CloseSocketsFirst()
+	if err != nil {
+		h.out.logger().Warn("if this process crashes, the others will be slower to notice", "error", err)
+	}
+	defer stopHolder()
 	stopped := untilStopped()
 	tuned, endTuning := context.WithCancel(context.Background())
 	defer endTuning()

@@ -282,7 +282,13 @@ func (w *WitnessFile) mapSlots(slots int, sealed bool) error {
 			return err
 		}
 	}
-	w.mapping, err = unix.Mmap(int(w.file.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	// A mapping would keep the lock until a dead process's memory had been freed, so it has a descriptor of its own.
+	unlocked, err := os.OpenFile(fmt.Sprintf("/proc/self/fd/%d", w.file.Fd()), os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = unlocked.Close() }() // nothing is written through it
+	w.mapping, err = unix.Mmap(int(unlocked.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	if err != nil {
 		return err
 	}
