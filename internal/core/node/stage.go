@@ -40,7 +40,6 @@ type ConsensusStage struct {
 	looked       uint64 // where the log ended when the next entry was last considered for a plan
 	lists        addressLists
 	heartbeat    lastHeartbeat
-	polledAt     clock.Instant // when a poll last came
 	sums         sumHistory
 	audits       auditor
 
@@ -125,9 +124,6 @@ func (c *ConsensusStage) FromPeer(now clock.Instant, m *pb.PeerMessage) {
 	case m.Digest == nil:
 		c.takeReading(now, m)
 		c.consensus.Step(now, m)
-		if m.Kind == pb.PeerMessage_POLL {
-			c.polledAt = now
-		}
 		if m.Kind == pb.PeerMessage_HEARTBEAT && c.consensus.FromMember(m) {
 			c.sums.hearConfirmed(stateSumFrom(m.Sum))
 		}
@@ -161,13 +157,7 @@ func (c *ConsensusStage) Step(now clock.Instant) (needsProcess bool) {
 	}
 	o := &c.office
 	mayAnnounce := o.term != 0 && !o.isAnnounced && c.sums.isConfirmed(o.electedWith)
-	hasEntries := !c.mayApplyAtTick() && (c.hasCommitted || c.hasEntryToPlan())
-	return hasEntries || c.hasNews() || c.servingTerm() != o.term || mayAnnounce || o.wasRefused
-}
-
-// mayApplyAtTick reports whether this is a follower whose sum nobody waits for. Its entries cost less if they are applied several at a time.
-func (c *ConsensusStage) mayApplyAtTick() bool {
-	return c.now >= c.polledAt.Add(promptAfterPoll) && c.consensus.IsQuietFollower()
+	return c.hasCommitted || c.hasNews() || c.servingTerm() != o.term || mayAnnounce || o.wasRefused || c.hasEntryToPlan()
 }
 
 // ConsensusDeadline returns when Step is next needed, if that may be before the next tick.

@@ -68,32 +68,3 @@ func TestAnswersThatShardsMakeAsideWaitForTheSameEvidence(t *testing.T) {
 	t.Run("a poll", TestMasterWhoseClockStoppedSaysNothing)
 	t.Run("a sum", TestWrongMasterServesNothingBeforeTheAudit)
 }
-
-func TestOnlyFollowersThatArePolledApplyEntriesBeforeTheirTick(t *testing.T) {
-	c, rs := hoppingCell(t, 5)
-	polled := map[string]bool{}
-	c.network = func(m *pb.PeerMessage) *pb.PeerMessage {
-		polled[m.To] = polled[m.To] || m.Kind == pb.PeerMessage_POLL
-		return m
-	}
-	c.hopsToReply(rs[0])
-	rs[0].call(&pb.Request{Change: writeOf("new")})
-	hurried := map[string]bool{}
-	for range 10 {
-		c.now = c.now.Add(time.Millisecond)
-		for _, r := range rs {
-			if r.takeInbox(); r.node.Step(c.now) || r == rs[0] {
-				hurried[r.name] = true
-				r.node.Process(c.now)
-			}
-		}
-	}
-	for _, r := range rs[1:] {
-		if hurried[r.name] != polled[r.name] {
-			t.Errorf("%s was polled: %t, and asked for a pass: %t", r.name, polled[r.name], hurried[r.name])
-		}
-	}
-	if c.run(100 * time.Millisecond); slices.ContainsFunc(rs, func(r *replica) bool { return r.state.Sum() != rs[0].state.Sum() }) {
-		t.Error("a follower has not applied the entries at its tick")
-	}
-}
