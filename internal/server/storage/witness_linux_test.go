@@ -247,3 +247,12 @@ func TestKnownIssueChownCostsAWitnessItsProof(t *testing.T) {
 		return nil
 	})
 }
+
+// A dead process's files are closed before its memory is freed: see package crash.
+func TestWitnessFileIsNotKeptLockedByItsMapping(t *testing.T) {
+	s := newWitnessSite(t)
+	w := s.open(s.data)
+	s.must(w.file.Close())
+	s.must(s.open(s.data).Close())
+	_ = w.Close() // its file is closed already
+}
