@@ -53,6 +53,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [slow-changes](slow-changes.md) | recording why a change was slow, and keeping that through floods and failovers |
 | [timekeepers](timekeepers.md) | how a master learns that its own clock has stopped, and what a slow handover earns |
 | [confirmation](confirmation.md) | answers and saves that wait for a majority's sum, and no longer rest on the master's clock |
+| [early-polls](early-polls.md) | followers that learn of a commit from one another; a failover's gap, traced; and a dead server's sockets |
 | [listings](listings.md) | a record of recent changes on every replica, whole listings in the cache, and turns for groups that churn |
 | [checksums](checksums.md) | a checksum for each record and their running sum; checks from the writer to the reader; what both cost |
 | [versions](versions.md) | a version for the cell, and what a replica does when it cannot tell who is right |

@@ -17,7 +17,7 @@ One exchange closes both. The master polls a quorum, with no sync. Each answer s
 | Who is polled? | As few as make a quorum, and everyone after two round trips or 1 ms. | Everyone: see below. |
 | Who decides that a replica is wrong? | The audit, which a mismatch now hurries. | The master's word. One flipped bit in it would have every follower discard its data. |
 | What does not wait? | Invalidations, which are never wrong. In a large cell reads and renewals share the next commit's poll, within the gap between entries. | Reads of records that no recent entry named. A bug can change any record, and the model fails (`OldRecordsDoNotWait`). Renewals: a stale one extends a cache past its successor's wait. |
-| How do followers learn of a commit? | By the poll, which leaves before the master applies the entry. | By one another's acknowledgements. Not built: it would save half a round trip, for 16 more messages an entry among five, where a poll takes 4. Nor do sums ride on acknowledgements, which wait for a sync. |
+| How do followers learn of a commit? | By the poll, which leaves before the master applies the entry. | By one another's acknowledgements. It saves half a round trip, and was [built later](early-polls.md), for far followers. Nor do sums ride on acknowledgements, which wait for a sync. |
 
 ## What it costs
 
