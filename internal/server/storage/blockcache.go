@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"math"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -17,6 +18,7 @@ type blockCache struct {
 
 	mu       sync.Mutex
 	added    int64
+	batches  int64 // no less than the bytes of those that Pebble keeps in place of memtables, which it does not report
 	takeBack func()
 }
 
@@ -27,14 +29,26 @@ func (c *blockCache) open(o *pebble.Options) {
 	o.Cache = c.cache
 }
 
-// fit gives the cache back the bytes of the memtables, by a reservation that is negative.
-func (c *blockCache) fit(memTables int64) {
+// noteBatch takes the bytes of one that was too large for a memtable.
+func (c *blockCache) noteBatch(bytes int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if memTables != c.added {
-		defer c.takeBack() // last, or the cache would be emptied
-		c.takeBack = c.cache.Reserve(-int(memTables))
-		c.added = memTables
+	c.batches += bytes
+}
+
+// fit gives the cache back the bytes of the memtables and batches, by a reservation that is negative. It takes a bound on the batches'.
+func (c *blockCache) fit(memTables, mostBatches int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.batches = min(c.batches, mostBatches)
+	if taken := memTables + c.batches; taken != c.added {
+		takeBack := c.takeBack
+		c.takeBack = c.cache.Reserve(-int(taken))
+		c.added = taken
+		takeBack() // last, or the cache would be emptied
+	}
+	if c.cache.Size() > 2*blockCacheBytes { // some of the batches have gone
+		c.cache.Reserve(int(c.added + blockCacheBytes))()
 	}
 }
 
@@ -42,7 +56,11 @@ func (c *blockCache) fit(memTables int64) {
 func (db *database) measure() *pebble.Metrics {
 	m := db.pebble.Metrics()
 	db.topLevelDepth.Store(m.Levels[0].Sublevels)
-	db.blocks.fit(int64(max(m.MemTable.Size, m.MemTable.Size+m.MemTable.ZombieSize))) // the sum leaves out large batches
+	mostBatches := int64(math.MaxInt64)
+	if !db.hasViews() {
+		mostBatches = int64(m.MemTable.Size)
+	}
+	db.blocks.fit(int64(m.MemTable.Size+m.MemTable.ZombieSize), mostBatches) // the sum leaves out the batches
 	db.reclaimer.hasManyOldValues.Store(m.BlobFiles.ValueSize > m.BlobFiles.ReferencedValueSize*3/2)
 	return m
 }

@@ -161,8 +161,12 @@ func (db *database) awaitFlushes() error {
 
 // commit applies and closes a batch, after which the records are as of index. The caller holds committing.
 func (db *database) commit(batch *pebble.Batch, index uint64) error {
-	size := int64(batch.Len())
-	if err := errors.Join(batch.Commit(pebble.NoSync), batch.Close()); err != nil {
+	size, room := int64(batch.Len()), int64(cap(batch.Repr()))
+	err := batch.Commit(pebble.NoSync)
+	if batch.Empty() { // Pebble has kept its bytes
+		db.blocks.noteBatch(room)
+	}
+	if err := errors.Join(err, batch.Close()); err != nil {
 		return db.fail(err)
 	}
 	db.measure()

@@ -55,19 +55,28 @@ func TestGetAllKeepsTheOrderOfItsKeys(t *testing.T) {
 	check(s.Close())
 }
 
-// Pebble counts against its cache the memtables that Views keep.
+// Pebble counts against its cache the memtables that Views keep, and the batches that are too large for one.
 func TestViewsLeaveRoomForBlocks(t *testing.T) {
-	opts := testOptions(vfs.NewMem())
-	opts.FlushSize = 8 << 20
-	s := must(openFormatted(opts).OpenStore(0))
-	defer func() { check(s.Close()) }()
-	for index := range uint64(10) {
-		check(s.Save(nil, index+1, []Record{{Key: fmt.Append(nil, index), Value: []byte("v")}}))
-		defer must(s.View()).Close()
-		check(s.Sync())
-	}
-	if must(s.Get("0")); s.live.blocks.cache.Size() == 0 {
-		t.Error("the cache has kept no block")
+	for _, size := range []int{1, 7 << 20} {
+		opts := testOptions(vfs.NewMem())
+		opts.FlushSize = 8 << 20
+		s := must(openFormatted(opts).OpenStore(0))
+		var views []*View
+		for index := range uint64(10) {
+			check(s.Save(nil, index+1, []Record{{Key: fmt.Append(nil, index), Value: []byte("v")}, {Key: []byte("z"), Value: make([]byte, size)}}))
+			views = append(views, must(s.View()))
+			check(s.Sync())
+		}
+		if must(s.Get("0")); s.live.blocks.cache.Size() == 0 {
+			t.Errorf("after saves of %d bytes the cache has kept no block", size)
+		}
+		for _, v := range views {
+			check(v.Close())
+		}
+		if s.live.measure(); s.live.blocks.added > 4*12<<20 {
+			t.Errorf("after saves of %d bytes the cache is left with %d more", size, s.live.blocks.added)
+		}
+		check(s.Close())
 	}
 }
 

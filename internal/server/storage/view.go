@@ -74,5 +74,6 @@ func (v *View) Close() error {
 	}
 	_ = v.iter.Close() // repeats the error that a read has reported
 	v.iter = nil
+	v.db.measure() // it may have kept memtables
 	return v.db.release()
 }
