@@ -53,7 +53,7 @@ The median did little, since under a Zipf law it is a hot directory.
 
 By the profile, the main job would pay 18 µs for each of 5,000 writes at five replicas: 34 s in a run of 75, or 6% of 550 s, if its machine were as slow as this one.
 So the 5% has not been shown to hold. On 32 cores, `region` at 0.25 took 18% more of the replicas' CPU with the history and other changes together, and those runs do not say which was the cause.
-The reads of the store are the place to look: each decodes two blocks of 16 KiB for one value.
+The reads of the store are the place to look: each decodes two blocks of 16 KiB for one value. They have [since been cut](follower-cpu.md) to a third.
 
 Through a proxy, with three replicas on those cores, one run each. The times include the command's start and its session.
 

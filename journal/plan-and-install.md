@@ -92,6 +92,27 @@ The same 1.9 million commands gave the same digests on the code from before ther
 ## What to build next
 
 - **Not parallel planning, yet.** Each command needs the revision and the overlay that the one before leaves, and one failed swap would void every later part. Moving a plan between cores already costs more than a second planner could save on its share.
-- A million logins in 30 s need 30 µs each or less, and take about 36 here. Settle is a quarter of that, and may run beside the next Plan: give it a thread.
+- A million logins in 30 s need 30 µs each or less, and take about 36 here. Settle is a quarter of that, and now runs beside the next Plan.
 - Locks are still changed while readers stand. Half of that is six Go maps and a tree for each session. A close is mostly the removal of ten interests, each of which moves another session's.
 - Plan's profile is flat: a fifth is waiting for memory, a sixth the feeds' record, and then the history's events, seals, lookups and the cap, at under a tenth each.
+
+## A second round
+
+Both builds ran at once at a tenth of the size, under a load of over 60. The last column is one run at full size. These are µs in the applier, and of those with readers stopped.
+
+| change | what was done | before | now | ten million names |
+|---|---|---|---|---|
+| close | It asks for its interests' memory just before it drops them. A plan asked for 128 closes' worth, which was gone again by then. | 41; 19 | **27; 12** | 25; 10 |
+| create | The index prefetches the leaves of 16 edits, and compares only the children that can differ. Recent changes find their directory by a hash. | 11.7; 1.2 | 10.7; 1.2 | 13.6; 1.3 |
+| delete | the same | 12.1; 2.1 | 11.8; 2.0 | 13.8; 2.0 |
+| join | the same | 19; 3.0 | 17; 2.7 | 18; 2.8 |
+| login | the same | 40; 12 | 37; 12 | 41; 14 |
+| wait for one hot lock | Changed claims are a list, and not a map of records. This pair also had the idea below. | 3.2; 1.4 | 3.0; 1.1 | |
+
+At full size the other kinds were as in the first table or up to a fifth slower, in the machine's noise. The burst's mix took 7.7 and 1.6.
+With `-settle-apart`, at a twentieth of the size, a creation took 7.0 and not 10.7, and a login 22 and not 29.
+
+A release need not save its lock's record, which has only the generation. That made it 3.5 and not 5.2, but the fixtures of released versions fix the records that each entry saves.
+It is in git as "state: a claim costs no map of changes, and a release no lock's record".
+
+Planning in parts is still not built. On a quiet master with a million sessions, at 24,000 changes a second, the planner took 0.2 of a core and installs 0.12.
