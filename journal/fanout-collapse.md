@@ -12,12 +12,15 @@
 It was not the window. The master allows fan-outs 20,000 frames a second for each proxy, and saves up for two seconds. When the watchers' shared read began to wait at the master for the commit, its readers were counted as it was woken, and again as it was answered.
 So a publish to 30,000 cost 90,000 frames where three proxies earn 60,000 a second. The savings last four publishes. Then the name was made busy (C9), and all its reads missed.
 
-Eight publishes a second apart, on 32 cores of the slower kind. One run each, and the host withheld cores in both.
+Eight publishes a second apart, on 32 cores of the slower kind. One run each, and the host withheld cores in all three.
 
 | ms | each publish's last watcher | reads' p99 |
 |---|---|---|
 | `dd304136` | 276, 291, 242, 269, **508, 531, 474, 549** | 265 |
 | with this page's changes | 275, 272, 287, 280, 276, 312, 253, 271 | 65 |
+| `1c4515cb` | 258, 273, 246, 275, 255, 247, 234, 286 | 76 |
+
+Two later runs on a quieter host, without the usual delay that is described next, had 200 to 275 ms, and reads' p99 of 27 and 24. etcd was not run.
 
 ## The collapse
 
@@ -40,6 +43,19 @@ In a simulated relay, 15,000 clients of which 49 in 50 are 80 ms late are told i
 
 **A mistake: we also deleted the rule that news is due in 1.8 s,** and the runs on this page are without it. Then `region` at 0.04 overloaded five cores, with a publish every 7 s and at times a still lower least rate, and some watchers heard nothing for a minute.
 We believe that news came faster than the least rate took it away. The rule is back, with a test of its own.
+In a like run after that, with drivers 29 s behind, the slowest watcher took 17 s.
+
+The final design against the commit "coord: consumers that contend take turns, and claim different items", which has the master's count mended and the old window. They took turns under one lab, on the same five cores, at a load average of 45 to 220. The newer program also has other work of that day.
+
+| ms | before | after |
+|---|---|---|
+| 10,000 watchers: the last, as the median of four publishes | 981, 1,010, 1,208 | 595, 533, 551 |
+| reads' p99 | 295, 211, 341 | 205, 124, 133 |
+| `region` at 0.026, with three publishes: the last watcher, median | 1,818, 2,121, 2,078 | 1,364, 1,706, 1,766 |
+| worst second | 191, 235, 272 | 280, 245, 257 |
+| steady p99 | 133, 179, 145 | 197, 175, 159 |
+
+**So fan-outs on busy cores are quicker, and `region`'s other waits are no shorter. They may be a little longer.** The final design has not been run on 32 cores.
 
 ## `region`
 
