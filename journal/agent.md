@@ -48,4 +48,5 @@ A connection for each call showed in the changes: a write of 1 KiB took 14 ms ag
 - Java called the outcome of a repeated change unknown when the cell had forbidden it.
 - That first run of trials also broke P10, under `wrong_mtu_master` and `kill_master`, while the machine stalled for seconds and masters that nobody had struck fell silent. The same seed had no violation after the two fixes, which do not explain that.
 - With the whole run confined to two cores, five JVMs and seven servers made almost no progress, and a trial's probes could not open their sessions in a minute. That was not traced.
-  Each move of the agent ends all its callers' connections, which may feed such a collapse.
+- Under `slow_links`, callers of one agent went unserved for up to 9 s, and two with leases of 3 s lost their sessions. Each move of the agent's client ended all its callers' connections, and
+  Java gave up an attempt after about a second. Now a connection on a server that the client has left ends only after 1.5 s of silence, and an attempt has over 3 s.

@@ -31,3 +31,8 @@ Unlike Go's client it does not first ask the cell after a jump, so a step of the
 ## What went wrong
 
 The first run of the tests hung everywhere. The clock's instance was declared above a constant that its constructor reads, which was therefore still zero.
+
+In torture one session of 125 took answers from a restored cell, and so was told that its files were absent. It can only have been opened by an answer with no cell's id, since a server
+gave the id that it had when the request came, and none if it had none. That was inferred, and not seen in a log. The id is now added as the answer begins, and the library takes no answer from a server that has none.
+
+One new client waited 5.5 s under `frequent_handovers`, on a machine with a load of 200. That was not traced.

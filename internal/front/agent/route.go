@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -23,8 +24,12 @@ type route struct {
 	end     context.CancelFunc
 }
 
-// lateGreeting is how long a server may take to greet a caller's connection before we doubt it.
-const lateGreeting = 100 * time.Millisecond
+const (
+	// lateGreeting is how long a server may take to greet a caller's connection before we doubt it.
+	lateGreeting = 100 * time.Millisecond
+	// maxSilence is that of a server which the client has left. The gateway pings three times in it.
+	maxSilence = 1500 * time.Millisecond
+)
 
 type router struct {
 	// ask makes some call in the agent's own session. A client leaves a hung server soonest while a call of its own waits.
@@ -36,7 +41,7 @@ type router struct {
 	latest    atomic.Pointer[route] // set before the first session opens
 }
 
-// follow ends the calls on the last route, whose server may have hung. Each can be made again (P8).
+// follow ends the last route.
 func (r *router) follow(addr string, welcome *pb.Welcome) {
 	life, end := context.WithCancel(context.Background())
 	if last := r.latest.Swap(&route{addr, welcome, life, end}); last != nil {
@@ -54,14 +59,20 @@ func (r *router) connect(ctx context.Context, hello *pb.Hello) (net.Conn, *pb.We
 	hello.CellId = to.welcome.CellId
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer context.AfterFunc(to.life, cancel)()
+	conn := &routedConn{}
+	conn.watch(to)
+	defer context.AfterFunc(conn.life, cancel)()
 	defer time.AfterFunc(lateGreeting, func() { r.doubt(ctx) }).Stop()
 	nc, welcome, err := wire.Dial(ctx, r.dial, to.addr, hello)
 	if err != nil {
+		conn.end()
 		// One server's refusal is not the cell's answer to the call, so the error must not have its kind.
 		return nil, nil, fmt.Errorf("the agent's server did not take the call: %v", err) //nolint:errorlint // as above
 	}
-	return routedConn{nc, context.AfterFunc(to.life, func() { _ = nc.Close() })}, welcome, nil
+	conn.Conn = nc
+	conn.heardAt.Store(int64(clock.Now()))
+	context.AfterFunc(conn.life, func() { _ = nc.Close() })
+	return conn, welcome, nil
 }
 
 func (r *router) doubt(ctx context.Context) {
@@ -71,13 +82,39 @@ func (r *router) doubt(ctx context.Context) {
 	}
 }
 
-// A routedConn is closed when its route ends.
+// A routedConn is closed if its route has ended and its server is silent. The call can then be made again (P8).
+// The end of the route is not enough: where all links are slow the client keeps moving, and no call would ever finish.
 type routedConn struct {
 	net.Conn
-	forget func() bool
+	heardAt atomic.Int64 // a clock.Instant
+	life    context.Context
+	end     func()
 }
 
-func (c routedConn) Close() error {
-	c.forget()
+func (c *routedConn) watch(on *route) {
+	life, cancel := context.WithCancel(context.Background())
+	c.heardAt.Store(int64(clock.Now()))
+	left := func() time.Duration { return maxSilence - clock.Now().Sub(clock.Instant(c.heardAt.Load())) }
+	forget := context.AfterFunc(on.life, func() {
+		defer cancel()
+		for left() > 0 && clock.Sleep(life, left()) {
+			continue
+		}
+	})
+	c.life = life
+	c.end = func() {
+		forget()
+		cancel()
+	}
+}
+
+func (c *routedConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.heardAt.Store(int64(clock.Now()))
+	return n, err
+}
+
+func (c *routedConn) Close() error {
+	defer c.end()
 	return c.Conn.Close()
 }

@@ -43,12 +43,43 @@ func (g cellGuard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	if len(named) > 0 || r.URL.Path == api.BastionOpenProcedure {
-		if id := g.welcome(r.Context()).GetCellId(); id != 0 {
-			w.Header().Set(cellIDHeader, pb.CellID(id))
-		}
+		w = &stampingWriter{ResponseWriter: w, cell: func() uint64 { return g.welcome(r.Context()).GetCellId() }}
 	}
 	g.next.ServeHTTP(w, r)
 }
+
+// A stampingWriter gives a response its cellIDHeader, and only as that begins. A request
+// may wait at a server that has yet to join a cell, or that then joins another than it had presumed.
+type stampingWriter struct {
+	http.ResponseWriter
+	cell func() uint64 // nil once it has been asked
+}
+
+func (w *stampingWriter) stamp() {
+	if w.cell != nil {
+		w.Header().Set(cellIDHeader, pb.CellID(w.cell()))
+		w.cell = nil
+	}
+}
+
+func (w *stampingWriter) WriteHeader(status int) {
+	w.stamp()
+	w.ResponseWriter.WriteHeader(status)
+}
+
+func (w *stampingWriter) Write(p []byte) (int, error) {
+	w.stamp()
+	return w.ResponseWriter.Write(p)
+}
+
+// Flush implements http.Flusher, as streams need.
+func (w *stampingWriter) Flush() {
+	w.stamp()
+	w.ResponseWriter.(http.Flusher).Flush()
+}
+
+// Unwrap is for http.ResponseController.
+func (w *stampingWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 func (g cellGuard) check(ctx context.Context, identity address.Identity) (status int, _ *connect.Error) {
 	switch own := g.welcome(ctx); {

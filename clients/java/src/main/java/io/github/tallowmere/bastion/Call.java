@@ -28,7 +28,7 @@ final class Call {
   private static final long MAX_PATIENCE = 2 * PATIENCE;
   private static final long MIN_BACKOFF = Duration.ofMillis(20).toNanos();
   private static final long MAX_BACKOFF = Duration.ofMillis(500).toNanos();
-  private static final int MIN_ATTEMPTS_AT_ONCE = 4;
+  private static final int MIN_ATTEMPTS_AT_ONCE = 8; // so that on a slow link the first has seconds, however short the patience
 
   private record Attempt(int server, Future<?> running) {}
 

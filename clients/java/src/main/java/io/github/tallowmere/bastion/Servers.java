@@ -29,6 +29,7 @@ final class Servers {
   /** What an attempt came to. It has a reply or an error. */
   record Outcome(int server, Verdict verdict, Moment sent, String cellId, Json reply, BastionException error) {}
 
+  private static final String NO_CELL = "0".repeat(16);
   private static final Set<Integer> REFUSALS = Set.of(400, 401, 403, 404, 405, 415, 421);
 
   private final List<String> bases = new ArrayList<>();
@@ -111,6 +112,9 @@ final class Servers {
     var headers = response.headers();
     String body = new String(response.body(), UTF_8);
     String id = headers.firstValue("Bastion-Cell-Id").orElse(null);
+    if (NO_CELL.equals(id)) {
+      return failure(server, Verdict.FAILED, Kind.UNAVAILABLE, "it cannot say of which cell it is");
+    }
     if (id != null && cellId != null && !id.equals(cellId)) { // a restored cell accepts its original's id
       return failure(server, Verdict.REFUSED, Kind.INVALID, "it is of cell " + id + ", and not of " + cellId + "; after a restore, connect again");
     }
