@@ -65,6 +65,15 @@ The follower reports bytes received and applied, and not entries acknowledged. O
 "Always catches up" and "a fault in a minority costs nothing" (P10) conflict for a follower that trickles. The line is 8 MiB a second, the speed below which a snapshot already gave way to another.
 A follower below it slows nobody, and may never catch up under a flood. Writes are never slowed below it either.
 
+Three replicas with 1 GiB each and 470 MB of files shared three cores of a busy machine with a flood of writes of 250 kB, and one was wiped. Each row is one run.
+
+| | current after, s | snapshots | the flood meanwhile, MB/s | longest small write, s |
+|---|---|---|---|---|
+| before | 7.4 | 2 | 33 | 0.04 |
+| with the limit | 3.4 | 1 | from 45 down to 9 | 0.62 |
+
+So other writers pay for it too. Three cores could not make a flood that the old program never caught up with: only the scripted test shows that.
+
 ## A follower that the majority waits for
 
 No answer leaves until a majority has applied the log (V4), and that rule stays. The choice between log and snapshot was made from fixed rates while the follower was away.
@@ -73,14 +82,22 @@ On a busy machine two million operations took 9 s, and not the 4 that was assume
 Now the master goes by the follower's measured speed, and only once the cell is waiting for it (`consensus/shortcut.go`). Such a follower may have helped to commit, so it cannot drop its log.
 Nor can it drop its state alone: if the master then died, the only log with the last commit would have no state under it. So a shortcut is loaded beside the old state, and is refused unless it is under an eighth of the memory.
 
-A follower of three was down through 40 s of overwrites, with 420 MB of files and one core for each replica. It returned, and the other was killed. Each row is one run on a shared machine.
+A follower of three was down through 40 s of overwrites, with 420 MB of files and one core for each replica. It returned, and the other was killed. Each figure is one run on a shared machine.
 
 | | longest write, s | sessions lost, of five with a grace period of 5 s |
 |---|---|---|
-| replay alone | 9.2 | 5 |
+| replay alone | 9.2, 10.1 | 5, 5 |
 | a shortcut beside the replay | 5.7 | 0 |
-| and the replay waits while the shortcut comes quickly | 3.4 | 0 |
+| and the replay waits while the shortcut comes quickly | 3.4, 3.6 | 0, 0 |
 
 The first form let raft hand out the entries that the shortcut had passed, and skipped them. A random test with slow followers found that the log could be cut before raft had done so, and a campaign then panicked. Raft is now started afresh, as after a drop.
 
 **Still open:** a state that takes over 5 s to send, beside a replay that takes as long. Only answers that rest on no new sum could mend that.
+
+## The speed of a refill
+
+On those three cores, with no load, a wiped replica took 360 MB at 189, 172 and 188 MB/s before these changes, and at 161, 184 and 174 after. Segments cost the receiver about a tenth more CPU, probably for one more copy.
+A million files of 500 bytes came at 174, 174 and 137 MB/s. The receiver's profile is mostly the kernel's writes and copies of memory, and the cap of 256 MiB a second is near, so nothing was tuned.
+
+**`region-wipe` was not run at a size that counts.** Packed at scale 0.04, with three replicas and the drivers on those cores, it had no violation and the replica was current in 3.6 s.
+That is 58 MB/s, and the worst second meanwhile had a p99 of 227 ms. But the cores were full, and the drivers did not keep up.
