@@ -132,8 +132,12 @@ func TestPowerCutAtEverySyncOfADropAndARefill(t *testing.T) {
 func TestSnapshotWhoseConnectionBreaksIsResumed(t *testing.T) {
 	ctx, cell, c := startWith(t, 3, replica.Config{LogBytes: 64 << 10, ElectionTimeout: time.Second})
 	must(t, cell.Replicas[2].Close())
-	for i := range 200 {
-		_, err := c.Write(ctx, fmt.Sprint("/", i), make([]byte, 200<<10))
+	for i := range 25 {
+		var ops []bastion.Op
+		for j := range 4 {
+			ops = append(ops, bastion.OpWrite(fmt.Sprint("/", i, "-", j), make([]byte, 200<<10)))
+		}
+		_, err := c.Commit(ctx, ops...)
 		must(t, err)
 	}
 	_, err := c.Write(ctx, "/filler", make([]byte, 200<<10))
@@ -151,7 +155,7 @@ func TestSnapshotWhoseConnectionBreaksIsResumed(t *testing.T) {
 		}
 	}
 	awaitFiller(ctx, t, r)
-	if received := r.SnapshotBytes(); len(transfers) != 1 || received > 201*(200<<10)+1<<20 {
+	if received := r.SnapshotBytes(); len(transfers) != 1 || received > 101*(200<<10)+1<<20 {
 		t.Errorf("%d breaks took %d transfers and %d bytes", breaks, len(transfers), received)
 	}
 }
