@@ -20,7 +20,27 @@ Each guessed from a round trip, and so took a longer network for a slower master
 
 ## Measurements
 
-These are on four cores of a machine whose load average was 40 to 130, so only large differences mean anything.
+`region` at scale 0.15 with fewer files and no burst, on a quiet machine of 32 cores, with only these changes between the two programs. **Each figure is one run,** and the drivers
+were 16 to 135 ms late at p99, so none counts toward a mark. No run had a violation, a lost session or leader, or an unprovoked election. The host withheld 121 s from the first cold start, and 31 from the second.
+
+| | before | after |
+|---|---|---|
+| first start, in three runs, s | 19.9, 13.6, 15.8 | 14.3, 12.1, 14.7 |
+| cold start with the master killed, s | 30.8 | 23.2 |
+| the others' worst second in it, ms | 2,451 | **3,715** |
+| a zone returns, s | 13.5 | 10.9 |
+| the others' seconds meanwhile, ms | 265 to 555 | **349 to 896** |
+| a herd offers 90,000 writes a second: the others' seconds, ms | 140 to 235 | 98 to 164 |
+| the herd's writes made, a second | 39,000 | **27,000** |
+| that run also has 72,000 creations a second by the fleet's own principal: p99 of checks; of locks, ms | 426; 436 | 180; 223 |
+| p99 of its writes, the job's included, and through their retries, ms | 3,913 | **6,136** |
+| servers stopped for half of 7 s: worst second, ms | 201 | 193 |
+
+So logins are a fifth quicker, and **those who are already served pay more for them:** the aim of 120 ms applies to each of a write's trips. A lower aim is the thing to try, but 20 ms starved a crowd.
+The cold start's worst seconds came just after the killed master had restarted, and we did not trace them. Nor did we trace why the herd makes less; it may be that a shared window no longer overshoots its rate.
+With replicas 1 ms late, on busy cores, a write's median was 19.5 ms before and 19.1 after. So **no gain in steady state or in a failover's backlog has been measured;** only tests of the core show that nobody waits for credit.
+
+The rest are on four cores of a machine whose load average was 40 to 130, so only large differences mean anything.
 
 Offered three times the most that it had made, by callers with no deadline, a cell used to leave changes unanswered for over 5 s. In two runs of 20 s it now made or refused each within that.
 After an outage of 66 s at scale 0.008, all 8,000 clients were current in new sessions 13.7 s after the replicas started, with no violation. Their first start took 4.5 s.
