@@ -50,3 +50,6 @@ A connection for each call showed in the changes: a write of 1 KiB took 14 ms ag
 - With the whole run confined to two cores, five JVMs and seven servers made almost no progress, and a trial's probes could not open their sessions in a minute. That was not traced.
 - Under `slow_links`, callers of one agent went unserved for up to 9 s, and two with leases of 3 s lost their sessions. Each move of the agent's client ended all its callers' connections, and
   Java gave up an attempt after about a second. Now a connection on a server that the client has left ends only after 1.5 s of silence, and an attempt has over 3 s.
+- **`slow_links` still fails.** Three runs of that trial alone, side by side on a machine with a load of about 190, gave 16 violations of P10 through agents, 3 for Java directly, and none for Go.
+  The longest waits were 5.4, 5.9 and 4.8 s, and sessions with leases of 3 s were lost. No answer was wrong. A renewal through an agent takes a connection, a greeting and the call, where Go's takes one trip.
+  The next step is to keep a connection for each caller's session. It must then be read while it is idle, or its proxy reports the session as unread.
