@@ -29,7 +29,7 @@ var groups = map[string][]string{
 
 // coreImports has the cores that each core may import. One that is not listed imports none.
 var coreImports = map[string][]string{
-	"state":   {"share"},
+	"state":   {"flat", "share"},
 	"master":  {"feed", "flat", "share", "state", "stats", "wide", "link", "lease", "shard", "slow"},
 	"feed":    {"share"},
 	"lease":   {"share", "state", "link"},
