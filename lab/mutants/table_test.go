@@ -83,6 +83,8 @@ var table = []mutant{
 
 	{"L4", "the sweep passes over a new session", catcher{"master", "TestNewSessionExpiresAmongLongerLeases"},
 		skip("L4-leasedUntil")},
+	{"L4", "the end of a session marks the next in its slot", catcher{"master", "TestSessionInTheSlotOfOneThatWasEndedTwiceIsServed"},
+		edit("L4-continueEnd", " && m.state.Session(sess.Token) == sess", "")},
 	{"L4", "a session that is expiring is renewed", script("peers_renewal_after_revocation"),
 		edit("L4-keepAlive", "if record.Expiring || ", "if ")},
 	{"L4", "an evicted session is renewed", script("evict"),

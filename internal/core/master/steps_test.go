@@ -150,6 +150,27 @@ func TestCloseInStepsIsAnsweredByTheLast(t *testing.T) {
 	}
 }
 
+// A Close that is sent again meets the new master's expiry, so one entry can have both a step of an end and the last.
+func TestSessionInTheSlotOfOneThatWasEndedTwiceIsServed(t *testing.T) {
+	for claims := 1000; claims <= 3000; claims += 500 {
+		r := newRig(t, version.Cell.Newest)
+		closer := r.sessions("a", 1)
+		hoard(r, closer, claims, 0, 0)
+		r.send(closer[0], &pb.Request{Change: &pb.Change{Close: true}})
+		r.turn()
+		r.failover()
+		r.send(closer[0], &pb.Request{Change: &pb.Change{Close: true}})
+		r.master.Receive(r.now, link, &pb.Uplink{Epoch: r.master.Epoch(), Calls: r.unsent})
+		r.unsent = nil
+		r.master.Collect(r.now)
+		r.master.Tick(r.now) // before the Close is proposed
+		r.until("its end", func() bool { return r.state.Sessions.Len() == 0 })
+
+		next := r.sessions("b", 1)
+		r.must(next[0], txn(&pb.Op{Kind: pb.Op_CREATE, Path: "/next"}))
+	}
+}
+
 // L4: once its end has begun a session gets nothing more, whichever master it meets.
 func TestNewMasterFinishesAnEndThatHasBegun(t *testing.T) {
 	r := newRig(t, version.Cell.Newest)
