@@ -139,7 +139,7 @@ func (w *waiter) confirm(ctx context.Context, s roundState) error {
 
 // openGate deletes the waiter's ticket in the same change. That wakes the others, who watch only the listing.
 func (w *waiter) openGate(ctx context.Context, s roundState) error {
-	_, err := w.Client.Commit(ctx,
+	_, err := w.Client.Commit(recipe.Patient(ctx),
 		bastion.OpWrite(w.file(gateName), strconv.AppendUint(nil, w.round, 10), bastion.IfGeneration(s.gateGeneration)),
 		bastion.OpDelete(w.hold.path, bastion.IfGeneration(w.hold.generation)))
 	if err == nil {

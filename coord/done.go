@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/recipe"
 )
 
 // A removal is one attempt to remove an item. It goes on after its caller has given up.
@@ -59,7 +60,7 @@ func (it *Item) resumeRemoval(steps []bastion.Op) *removal {
 
 func (it *Item) remove(ctx context.Context, r *removal) {
 	defer close(r.settled)
-	_, r.err = it.client.Commit(ctx, r.steps...)
+	_, r.err = it.client.Commit(recipe.Patient(ctx), r.steps...)
 	if r.err != nil && !errors.Is(r.err, bastion.ErrUnknownOutcome) {
 		it.endings.Add(-1)
 	}

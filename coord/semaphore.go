@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/recipe"
 )
 
 // A permit is an ephemeral file whose name has the limit. Waiters queue for the
@@ -51,7 +52,7 @@ func (s Semaphore) awaitTurn(ctx context.Context) (*bastion.Lock, error) {
 		if !errors.Is(err, bastion.ErrNotFound) {
 			return turn, err
 		}
-		if _, err := s.Client.Mkdir(ctx, s.Dir, bastion.Parents()); err != nil {
+		if _, err := s.Client.Mkdir(recipe.Patient(ctx), s.Dir, bastion.Parents()); err != nil {
 			return nil, err
 		}
 	}

@@ -21,7 +21,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"time"
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/recipe"
@@ -70,13 +69,8 @@ func Campaign(ctx context.Context, c *bastion.Client, dir string, opts ...bastio
 	}
 }
 
-// A patient context does not say when it will end, so a change that is made with one waits its turn and is never shed.
-type patient struct{ context.Context }
-
-func (patient) Deadline() (time.Time, bool) { return time.Time{}, false }
-
 func makeDir(ctx context.Context, c *bastion.Client, dir string) error {
-	_, err := c.Mkdir(patient{ctx}, dir, bastion.Parents())
+	_, err := c.Mkdir(recipe.Patient(ctx), dir, bastion.Parents())
 	if errors.Is(err, bastion.ErrExists) {
 		return fmt.Errorf("%s: %w; an election needs one", dir, bastion.ErrNotDir)
 	}

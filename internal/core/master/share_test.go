@@ -176,7 +176,11 @@ func TestTenantsTakeTurnsAtTheDisk(t *testing.T) {
 		c.send("m0", &pb.Request{Read: &pb.Read{Name: fmt.Sprint("/mallory/", i)}})
 	}
 	c.send("a", &pb.Request{Read: &pb.Read{Name: "/alice/f"}})
-	done := c.master.TakeFetches()[0] // the first few found room at once
+	ahead := c.master.TakeFetches() // the first few found room at once
+	if len(ahead) > 16 || slices.ContainsFunc(ahead, func(f *master.Fetch) bool { return len(f.Files) > 1 }) {
+		t.Fatalf("%d fetches are under way, and the last has %d files", len(ahead), len(ahead[len(ahead)-1].Files))
+	}
+	done := ahead[0]
 	done.Files[0].SetFound(contents)
 	done.Deliver()
 	c.master.Collect(c.now)

@@ -53,8 +53,8 @@ func TestWatchesThatAreHeldDoNotStarveOthers(t *testing.T) {
 		}
 		c.script("commit-one\nadvance 100ms")
 	}
-	if !strings.Contains(c.out.String(), "w: write /leader: ok") {
-		t.Fatal("the write was not acknowledged")
+	if strings.Count(c.out.String(), "w: write /leader: ok") != 2 {
+		t.Fatal("the second write was not acknowledged")
 	}
 	if leader != "new" || other != "there" {
 		t.Errorf("an old watch last told of %q, and a new one of %q", leader, other)
