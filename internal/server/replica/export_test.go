@@ -141,6 +141,11 @@ func (r *Replica) BreakSnapshotAfter(bytes uint64) (transfer, received uint64) {
 	r.snapshots.mu.Lock()
 	defer r.snapshots.mu.Unlock()
 	s := r.snapshots.current
+	if s != nil { // on crowded cores it would give way for being slow, and begin again
+		s.mu.Lock()
+		s.restarts = maxSnapshotRestarts
+		s.mu.Unlock()
+	}
 	if s == nil || r.SnapshotBytes() < bytes {
 		return 0, 0
 	}
