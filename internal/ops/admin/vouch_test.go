@@ -43,7 +43,7 @@ func TestVouchForAnEmptyDiskGoesOnlyWhereItIsMeant(t *testing.T) {
 func TestEarlierReleaseIsNotVouchedFor(t *testing.T) {
 	old := bastion.ReplicaStatus{Name: "r1", Addr: "r1:1", NewestVersion: 6}
 	err := Cell{}.vouch(t.Context(), bastion.Status{Replicas: []bastion.ReplicaStatus{old}}, old.Name)
-	if err == nil || !strings.Contains(err.Error(), "a release before 1c4515cb") {
+	if err == nil || !strings.Contains(err.Error(), "a release before 0.7") {
 		t.Errorf("got %v", err)
 	}
 }

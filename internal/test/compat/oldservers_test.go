@@ -195,7 +195,7 @@ func TestReplicaHangsUpOnAReleaseBeforeTheLast(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), testcell.Timeout)
 	defer cancel()
 	cfg := releasedCell(t, "1c4515cb").Configs[0]
-	log, awaitRefusal := watchLog(t, "a release before 1c4515cb")
+	log, awaitRefusal := watchLog(t, "a release before 0.7")
 	cfg.Logger = log
 	r, err := replica.Start(cfg)
 	check(t, err)
