@@ -1,4 +1,4 @@
-"""Marks a check as expected to fail, because the bug that it shows is still open. Each has a row in KNOWN_ISSUES.md."""
+"""Marks a check as expected to fail, because the bug that it shows is still open. Each is in KNOWN_ISSUES.md or docs/limits.md."""
 
 import os
 import unittest

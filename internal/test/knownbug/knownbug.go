@@ -1,5 +1,6 @@
 // Package knownbug marks a test as expected to fail, because the bug that it shows is still open.
-// Each such test has a row in KNOWN_ISSUES.md. If it depends on timing, begin its name with TestKnownIssue:
+// Each such test has a row in KNOWN_ISSUES.md, or in docs/limits.md if it shows a cost of the design.
+// If it depends on timing, begin its name with TestKnownIssue:
 // outside internal/core those are run apart, by 'make known-bug-test', and cannot fail CI.
 package knownbug
 
@@ -16,5 +17,5 @@ func Expect(t testing.TB, check func() error) {
 		t.Logf("expected failure (see KNOWN_ISSUES.md): %v", err)
 		return
 	}
-	t.Error("this test is expected to fail, but it passed: if the bug is fixed, make it an ordinary test and remove its entry from KNOWN_ISSUES.md")
+	t.Error("this test is expected to fail, but it passed: if the bug is fixed, make it an ordinary test and remove its row from KNOWN_ISSUES.md or docs/limits.md")
 }
