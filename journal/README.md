@@ -1,28 +1,46 @@
 # Decisions
 
-Each page has the problem, what was tried with its numbers, what was chosen, and the wrong guesses.
+Each page has the problem, what was tried with its numbers, what was chosen, and the wrong guesses. It tells of its own day: [the manual](../README.md) has today's product and figures.
+A page is marked **superseded** where a later one replaced its design. Pages name releases by commit, and [Versions](../docs/versions.md#releases) has their numbers.
 
-| design | |
+## Ten pages to read first
+
+| | page | what it explains |
+|---|---|---|
+| 1 | [cores](cores.md) | Why the rules are in code that has no goroutines, sockets or clocks. |
+| 2 | [simulator](simulator.md) | How that code is tested under faults, and what the simulator cannot see. |
+| 3 | [session-leases](session-leases.md) | When a silent session may be expired, and its locks given to another. |
+| 4 | [interest](interest.md) | How a master knows who caches a name, and why that is in the log. |
+| 5 | [horizon](horizon.md) | How caches stay valid through a failover. |
+| 6 | [confirmation](confirmation.md) | Why every answer waits for a majority, and does not rest on the master's clock. |
+| 7 | [identity](identity.md) | How the cell keeps an old, copied or foreign disk from voting. |
+| 8 | [stages](stages.md) | How one master, with one log, uses many cores. |
+| 9 | [one-window](one-window.md) | What happens under overload: where calls wait, and which are refused. |
+| 10 | [where-the-time-goes](where-the-time-goes.md) | How far the main job is from the limits of the hardware. |
+
+## Design
+
+| page | subject |
 |---|---|
 | [cores](cores.md) | what is pure, one lease check, one counter |
 | [front-ends](front-ends.md) | guards, streams, idle watches, sequencers beyond ASCII, and the resolver in jeopardy |
 | [mutant-markers](mutant-markers.md) | mutants that move with the code |
-| [master-lease](master-lease.md) | the log as the lease |
-| [lapsed-lease](lapsed-lease.md) | answers that wait for a commit, a lease of 20 ms, and a handover outside the log |
-| [one-verdict](one-verdict.md) | a single verdict on the master, which lost; its own symptoms; elections that fed themselves |
+| [master-lease](master-lease.md) | the log as the lease. **Partly superseded** by [lapsed-lease](lapsed-lease.md) and [confirmation](confirmation.md) |
+| [lapsed-lease](lapsed-lease.md) | answers that wait for a commit, a lease of 20 ms, and a handover outside the log. **Partly superseded** by [confirmation](confirmation.md) |
+| [one-verdict](one-verdict.md) | detecting a slow master: why one combined detector failed, and how repeated elections are damped |
 | [slow-master](slow-master.md) | telling a slow master from a busy one, and from a slow cell |
 | [several-faults](several-faults.md) | replacing a master that has several faults at once; status when a disk is lost during a removal |
-| [rejoin](rejoin.md) | coming back with an old, damaged or empty disk |
+| [rejoin](rejoin.md) | coming back with an old, damaged or empty disk. **Partly superseded** by [identity](identity.md) |
 | [identity](identity.md) | ids that cannot be used twice, and which process speaks for a member |
 | [addresses](addresses.md) | which cell an address means, and why silence counts for none |
 | [dialling](dialling.md) | one dialler for every caller, hung servers against storms, and zones |
 | [cold-fleet](cold-fleet.md) | why a cold fleet did not get in at a full master; what holds back a herd, a wipe and the end of starvation |
-| [logins](logins.md) | crowds that log in or reconnect: a queue at the proxy, scouts in an outage, and a bound on dials |
+| [logins](logins.md) | crowds that log in or reconnect: a queue at the proxy, scouts in an outage, and a bound on dials. **Partly superseded** by [one-window](one-window.md) |
 | [settings](settings.md) | config files, empty values and published addresses |
 | [old-disks](old-disks.md) | former members' disks: expiry, announcement and overlap |
 | [vouching](vouching.md) | what an operator's word can do, and whom an empty disk speaks for |
-| [bad-disks](bad-disks.md) | modelled, and not yet built: a declared number of bad disks, and empty disks with no vouch; also the model of refilling |
-| [suspension](suspension.md) | restarting without a voter that is long dead |
+| [bad-disks](bad-disks.md) | a declared number of bad disks, and empty disks with no vouch; also the model of refilling |
+| [suspension](suspension.md) | restarting without a voter that is long dead. **Partly superseded** by [vouching](vouching.md) |
 | [witness](witness.md) | telling a restarted process from a rolled-back disk, and starting quickly |
 | [session-leases](session-leases.md) | when a silent session may be expired: proxies that are cut off, handovers, and leases of different lengths |
 | [recovery](recovery.md) | what comes back after an expiry, and in which session |
@@ -57,7 +75,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [listings](listings.md) | a record of recent changes on every replica, whole listings in the cache, and turns for groups that churn |
 | [checksums](checksums.md) | a checksum for each record and their running sum; checks from the writer to the reader; what both cost |
 | [versions](versions.md) | a version for the cell, and what a replica does when it cannot tell who is right |
-| [raising](raising.md) | a version that rises by itself, a floor of 3, and which old servers are refused |
+| [raising](raising.md) | a version that rises by itself, a floor of 3, and which old servers are refused. **Partly superseded** by [floor](floor.md) |
 | [floor](floor.md) | a floor of 7: who raises old data, how old peers are refused, and why the master lease stays |
 | [storage](storage.md) | our own log, and Pebble |
 | [unread-contents](unread-contents.md) | a cell of one that cannot read some files: an empty record, a search by checksum, and a spare manifest |
@@ -75,7 +93,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [trailing](trailing.md) | the index of children and the feeds' record are brought up to date by whoever needs them first |
 | [uncached-names](uncached-names.md) | a write to a name that nobody caches invalidates nothing, and which commands still must |
 | [wide-ranges](wide-ranges.md) | a million revisions a second, without making a restore rest on a clock |
-| [numbers](numbers.md) | revisions from the time of day, a cell that goes back in time, and a restore beside a living cell |
+| [numbers](numbers.md) | revisions from the time of day, a cell that goes back in time, and a restore beside a living cell. **Partly superseded** by [wide-ranges](wide-ranges.md) and [replace-or-copy](replace-or-copy.md) |
 | [questions](questions.md) | metrics, addresses and eviction that the master can afford |
 | [recipes](recipes.md) | elections, groups and DNS, from what is cached |
 | [fencing](fencing.md) | what a guard can promise |
@@ -84,12 +102,14 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [snippets](snippets.md) | testing the docs |
 | [parts](parts.md) | large types split into parts that own their data, and how we knew that nothing changed |
 | [shape](shape.md) | where the code doubled back, and what was moved |
-| [lock-guardian](lock-guardian.md) | how `bastion lock` keeps its command from running unprotected |
+| [lock-guardian](lock-guardian.md) | how `bastion lock` keeps its command from running unprotected. **Partly superseded** by [lock-descendants](lock-descendants.md) |
 | [lock-without-a-cgroup](lock-without-a-cgroup.md) | a job that runs under its lock-delay and is never paused, and a holder with no bystanders |
 | [job-after-a-step](job-after-a-step.md) | a job that is paused, and not killed, when a step of the wall clock leaves its lock in doubt |
 | [lock-descendants](lock-descendants.md) | how it reaches every descendant of the command, and why not with a cgroup, a namespace or ptrace |
 
-| evidence | |
+## Evidence
+
+| page | subject |
 |---|---|
 | [bugs](bugs.md) | every bug found up to `a02c09d`, and what found it |
 | [bugs/](bugs) | one page for each later bug: how it showed, its cause, the fix, its test and what the fix cost |
@@ -215,7 +235,7 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [main-job-after-the-fixes](runs/main-job-after-the-fixes.md) | the main job, alternately with `a02c09d` |
 | [sick-master-after-the-fixes](runs/sick-master-after-the-fixes.md) | sick masters at full size, alternately with `a02c09d` |
 | [release-figures](runs/release-figures.md) | the main job alternately with `b30bd03c`, the baseline and the peers, and a quarter of a region |
-| [earlier-figures](runs/earlier-figures.md) | the figures up to `b30bd03c`: one machine, separate machines, the baseline, and each failure of the master |
+| [earlier-figures](runs/earlier-figures.md) | the figures up to `b30bd03c`: one machine, separate machines, the baseline, and each failure of the master. **Superseded** by [today's figures](../docs/performance.md) |
 | [capacity](runs/capacity.md) | fleets of up to a million sessions, and where a replica's memory goes |
 | [review-of-disks-and-jobs](runs/review-of-disks-and-jobs.md) | an independent review of failed syncs, numbers, jobs and front ends |
 | [old-reproductions](runs/old-reproductions.md) | an independent review: earlier bugs' reproductions, run against cell version 4 |
@@ -247,18 +267,25 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [check-of-the-history](runs/check-of-the-history.md) | an independent check of history and undo, and of files that are cut in steps: four leaks, and a sound file deleted |
 | [reading-of-the-threads](runs/reading-of-the-threads.md) | an independent reading of the stages, the paced fan-out and the replaced tests, with runs under the race detector |
 | [check-of-disks](runs/check-of-disks.md) | an independent check of unread files, checks of the disk and renewed folders, on failing sectors and through power cuts |
+| [costs-at-b30bd03c](costs-at-b30bd03c.md) | what each fix of release 0.3 cost |
+| [contradictions-in-the-manual](runs/contradictions-in-the-manual.md) | where the manual contradicted itself, or the brief |
+| [faults-put-down-to-starvation](runs/faults-put-down-to-starvation.md) | faults that had been blamed on a starved machine |
+| [small-tests-of-large-fleets](runs/small-tests-of-large-fleets.md) | which waits of large fleets a small test can show |
+| [thousands-of-follow-streams](runs/thousands-of-follow-streams.md) | thousands of `Follow` streams at one server |
 | [power-loss](power-loss.md) | on real machines |
 
-| speed | |
+## Speed and features
+
+| page | subject |
 |---|---|
 | [baseline](baseline.md) | the first figures |
 | [full-size](full-size.md) | the bottlenecks, in order |
-| [wakings](wakings.md), [cold-start](cold-start.md), [overload](overload.md), [crowds](crowds.md) | the next four: CPU, empty caches, too much work, and fan-out |
-| [herds-at-size](herds-at-size.md) | starvation, a herd and a mass expiry at a quarter of a region; windows that follow the load |
+| [wakings](wakings.md), [cold-start](cold-start.md), [overload](overload.md), [crowds](crowds.md) | the next four: CPU, empty caches, too much work, and fan-out. `overload` is **partly superseded** by [one-window](one-window.md), and `crowds` by [busy-names](busy-names.md) |
+| [herds-at-size](herds-at-size.md) | starvation, a herd and a mass expiry at a quarter of a region; windows that follow the load. **Partly superseded** by [one-window](one-window.md) |
 | [one-window](one-window.md) | one window of credit, sized by the wait at the master; refusing only the excess; logins at one delay |
-| [overload-loops](overload-loops.md) | the ways in which overload fed itself, one queue and one limiter, and herds of each kind |
+| [overload-loops](overload-loops.md) | the ways in which overload fed itself, one queue and one limiter, and herds of each kind. **Partly superseded** by [one-window](one-window.md) |
 | [shares](shares.md) | a share of memory and time for each principal, and what a bystander keeps beside a flood |
-| [lapse](lapse.md) | caches after a lapse, waits across a failover, and proxies that are hung or only busy |
+| [lapse](lapse.md) | caches after a lapse, waits across a failover, and proxies that are hung or only busy. **Partly superseded** by [horizon](horizon.md) |
 | [stalls](stalls.md) | the last milliseconds of the steady p99: stacks, deleted files, and what was only noise |
 | [triple](triple.md) | three times the main job on one machine: the tries, and why it misses |
 | [million](million.md) | a million sessions, on separate machines and on shared connections: the bottlenecks, in order |
@@ -266,14 +293,14 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [fill](fill.md) | what one cache entry costs the master and the stores |
 | [memory](memory.md) | where a server's memory goes, how much log to keep, a replica's start, and a killed master's sockets |
 | [refilling](refilling.md) | a follower that drops its state before a snapshot, transfers that resume, and writes that wait for one that is catching up |
-| [catching-up](catching-up.md) | a log that is kept by need, snapshots from followers, and a store that keeps up with a burst |
+| [catching-up](catching-up.md) | a log that is kept by need, snapshots from followers, and a store that keeps up with a burst. **Partly superseded** by [refilling](refilling.md) |
 | [peak](peak.md) | the most writes a second: fresh pages, Saves, the loop, and the depth of the log |
 | [bulk-memory](bulk-memory.md) | a bound on what is unsaved, garbage that follows a collection's cost, and pages that Go did not count |
 | [disk-stalls](disk-stalls.md) | removals, restarts and backups that held up the log's syncs |
 | [store-cpu](store-cpu.md) | larger writes, a batch that is used again, and the store's roofline |
 | [follower-cpu](follower-cpu.md) | saves once a second, a block cache that memtables had emptied, and reads in key order |
 | [change-cost](change-cost.md) | what a change costs the coordinator, the gap between entries, and the replicas' memory |
-| [failure-detection](failure-detection.md), [cache-lease](cache-lease.md) | two timeouts, each tried several ways |
+| [failure-detection](failure-detection.md), [cache-lease](cache-lease.md) | two timeouts, each tried several ways. The cache lease's length is **superseded** by [busy-names](busy-names.md#6-the-wait-for-a-dead-cacher) |
 | [interest](interest.md), [events](events.md), [contents](contents.md) | three designs, each built both ways |
 | [first-reads](first-reads.md) | no interest for a name that is read once: seven policies of admission on thirteen traces |
 | [separate-machines](separate-machines.md) | the main job over a network |
@@ -289,26 +316,29 @@ Each page has the problem, what was tried with its numbers, what was chosen, and
 | [peers](peers.md) | how etcd and ZooKeeper are driven |
 | [feed](feed.md) | a subscriber to a subtree holds only a revision, and proxies share its polls |
 | [sequential-names](sequential-names.md) | names that need no invalidation, an atomic add, their recipes, times and export |
+| [imports](imports.md) | imports that planned everything, and guarded each write. **Superseded** by [staged-imports](staged-imports.md) |
 | [staged-imports](staged-imports.md) | imports that read as absent until one entry publishes them, in place of merging |
 | [barrier-rounds](barrier-rounds.md) | a caller that names its round, so that no pass need be recorded |
 | [wide](wide.md) | proxies find a popular name's cachers, acknowledge for them and share their reads |
-| [notice](notice.md) | what a watcher costs, and caches that serve until the last cacher has been told |
+| [notice](notice.md) | what a watcher costs, and caches that serve until the last cacher has been told. **Partly superseded** by [fanout-window](fanout-window.md) |
 | [fanout-window](fanout-window.md) | a fan-out paced by the delay that it causes, workers that put calls first, and why it is still no quicker than etcd's |
 | [fanout-collapse](fanout-collapse.md) | why the fifth publish was slow, a window that discounts the usual delay, and the least that a frame costs |
 | [edge-frames](edge-frames.md) | half the allocations for a call, and why proxies send no fewer batches |
 | [late-renewals](late-renewals.md) | a late renewal says what was missed, and the client keeps the rest of its cache |
 | [region-machines](region-machines.md) | `region` on many machines: what gives way, and the mends |
 | [where-the-time-goes](where-the-time-goes.md) | each phase of the main job on many machines, beside the limit of the hardware; and [the runs on one machine](runs/after-the-stages.md) |
-| [shards](shards.md) | a master on many cores: phases, against shards that run freely |
+| [shards](shards.md) | a master on many cores: phases, against shards that run freely. **Partly superseded** by [stages](stages.md) |
 | [region-on-one-machine](region-on-one-machine.md) | a quarter of a region on 32 cores, and what would break at ten million sessions |
 | [packed](packed.md) | a million sessions on 32 cores, with no sockets: what that costs, what it leaves out, and how `1c4515cb` does |
 | [packed-drivers](packed-drivers.md) | why packed drivers stalled in collections, what a session keeps, and what limits a run at scale 1 |
 | [zookeeper-model](zookeeper-model.md) | ZooKeeper's nodes as files with children, invalidation without prediction, and the comparison with a real one |
 | [zookeeper-front](zookeeper-front.md) | ZooKeeper's port: one call at a time, events merged by zxid, and a lease that the server counts |
+| [zookeeper-acls-at-other-ports](zookeeper-acls-at-other-ports.md) | who passes ZooKeeper's ACLs at the other ports |
+| [zookeeper-events-and-leases](zookeeper-events-and-leases.md) | when a ZooKeeper client may be sent an event |
 | [zookeeper-pongs-in-order](zookeeper-pongs-in-order.md) | pings that wait their turn, what that costs a short timeout, and the lease of a client that is not read |
 | [zookeeper-watches-that-never-lie](zookeeper-watches-that-never-lie.md) | which watches ZooKeeper's ACL binds, a note that cannot be kept, and signed numbers |
 | [zookeeper-marks](zookeeper-marks.md) | ZooKeeper's port beside ZooKeeper and at full size; long names, and many ephemeral nodes |
 | [java](java.md) | a library with no dependency and no cache, and one rule for finding a server |
 | [agent](agent.md) | cached reads for every language, whose session holds a lock, and who may call |
 | [mirror-between-cells](mirror-between-cells.md) | a copy whose every transaction writes its record, and its lag |
-| [releasing](releasing.md) | a version without tags, packages, `bastion roll`, Kubernetes and the role for backups |
+| [releasing](releasing.md) | a version without tags, packages, `bastion roll`, Kubernetes and the role for backups; release numbers, and bugs apart from limits |

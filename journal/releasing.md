@@ -42,3 +42,14 @@ The alert counts backups that replicas have sent, which needs no other exporter,
 
 It had 32,000 words, and its prose was already dense. So most of the cut is by moving: the table of rules, the lists of metrics and alerts, the runbook's functions, a past comparison,
 and the details of tooz, DNS and late watchers now lie beside what they describe. Rewriting saved only some 400 words.
+
+## Release numbers
+
+Releases were named by commit, which says nothing of their order, and the last two both called themselves 0.2.0. Counting on from there would have made the two hard to name, and given operators a second series of numbers to learn.
+So release 0.N is the one that brought cell version N. Every earlier release brought one, so an old program's `--version` tells its number too. The cost is that 0.6 and 0.7 still print 0.2.0.
+
+## Bugs, and limits
+
+Two reviews found that the known issues mixed bugs with costs of the design, and that the changelog's 10,000 words hid its upgrade steps.
+A row became a limit only if the journal or the manual gives the reason for choosing it. Where a fix is merely unbuilt, as for a vouch that comes too early, it stayed a bug. A limit keeps its test, and that test's name.
+The changelog lost its lesser fixes, and still has 6,000 words, mostly upgrade steps and breaks. Several of those had been filed under fixes, such as changing exposed passwords.
