@@ -17,6 +17,7 @@ import (
 	"github.com/tallowmere/bastion/internal/front/caller"
 	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/net/fair"
+	"github.com/tallowmere/bastion/internal/net/trust"
 )
 
 const (
@@ -41,12 +42,13 @@ type Config struct {
 // A Server answers from its session's cache. When that cannot be trusted it asks
 // the master, and if that fails it says SERVFAIL: never an old answer (P5).
 type Server struct {
-	cfg     Config
-	client  atomic.Pointer[bastion.Client]
-	queries *fair.HeadroomLimiter
-	indexes indexes
-	udp     net.PacketConn
-	tcp     net.Listener
+	cfg      Config
+	client   atomic.Pointer[bastion.Client]
+	queries  *fair.HeadroomLimiter
+	refusals *trust.RefusalLog
+	indexes  indexes
+	udp      net.PacketConn
+	tcp      net.Listener
 }
 
 // Listen takes the port. Queries wait there for Serve.
@@ -62,7 +64,7 @@ func Listen(cfg Config) (*Server, error) {
 		return nil, err
 	}
 	cfg.Zone = dns.CanonicalName(cfg.Zone)
-	s := &Server{cfg: cfg, queries: fair.NewHeadroomLimiter(maxQueries)}
+	s := &Server{cfg: cfg, queries: fair.NewHeadroomLimiter(maxQueries), refusals: trust.NewRefusalLog(cfg.Logger)}
 	var err error
 	for range portTries {
 		if s.tcp, err = net.Listen("tcp", cfg.Listen); err != nil {
@@ -150,6 +152,7 @@ func (s *Server) answer(network string, q dns.Question, reply *dns.Msg) (code in
 	case errors.Is(err, errNoSuchName):
 		code = dns.RcodeNameError
 	case errors.Is(err, bastion.ErrPermission):
+		s.refusals.Log("name", q.Name, "error", err, "advice", "let this server read each directory from --root down to the name, or give a deeper --root")
 		return dns.RcodeRefused
 	default:
 		return dns.RcodeServerFailure
