@@ -12,12 +12,22 @@ mkdir "$out"
 
 pack() { tar --owner=0 --group=0 --numeric-owner --sort=name "$@"; }
 
+manual() { # FOLDER; a link to a file that is not in it leads to the repository
+	cp -r README.md CHANGELOG.md KNOWN_ISSUES.md docs "$1"
+	for page in README.md CHANGELOG.md KNOWN_ISSUES.md docs/*.md; do
+		from=$(dirname "$page") to=$1 perl -pe 's{\]\(\K[^)#]+}{
+			my $file = "$ENV{from}/$&";
+			-e $file && !-e "$ENV{to}/$file" ? "https://github.com/tallowmere/bastion/blob/main/" . $file =~ s,^(\.|docs/\.\.)/,,r : $&
+		}ge' "$page" >"$1/$page"
+	done
+}
+
 archive() { # PROGRAM OS ARCH
 	local name=bastion_${version}_$2_$3
 	install -D "$1" "$work/$name/bastion"
 	install -D -m 644 -t "$work/$name/deploy" deploy/bastion-* deploy/{README.md,alerts.yml,dashboard.json,runbook.sh}
 	install -D -m 644 -t "$work/$name/deploy/kubernetes" deploy/kubernetes/*.{md,yaml}
-	cp -r README.md CHANGELOG.md KNOWN_ISSUES.md docs "$work/$name"
+	manual "$work/$name"
 	pack -czf "$out/$name.tar.gz" -C "$work" "$name"
 }
 
@@ -26,9 +36,9 @@ debian_package() { # PROGRAM ARCH
 	install -D "$1" "$root/usr/bin/bastion"
 	install -D -m 644 -t "$root/usr/lib/systemd/system" deploy/bastion-*
 	sed -i 's,/usr/local/bin/,/usr/bin/,' "$root"/usr/lib/systemd/system/*
-	install -D -m 644 -t "$root/usr/share/bastion" deploy/{README.md,alerts.yml,dashboard.json}
-	install -D -m 644 -t "$root/usr/share/doc/bastion" README.md CHANGELOG.md KNOWN_ISSUES.md
-	cp -r docs "$root/usr/share/doc/bastion"
+	install -D -m 644 -t "$root/usr/share/bastion" deploy/{README.md,alerts.yml,dashboard.json,runbook.sh}
+	install -d "$root/usr/share/doc/bastion"
+	manual "$root/usr/share/doc/bastion"
 	install -d "$root/etc/bastion/certs"
 	install -D -t "$root/DEBIAN" deploy/debian/{preinst,postinst,prerm,postrm}
 	sed "s/@VERSION@/$version/; s/@ARCH@/$2/; s/@SIZE@/$(du -sk "$root" | cut -f1)/" deploy/debian/control >"$root/DEBIAN/control"

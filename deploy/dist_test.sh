@@ -48,6 +48,12 @@ bastion() { "$operator/bastion" "$@"; }
 has_version bastion
 eval "$(block 'certs init')" >/dev/null
 
+step "The package has the runbook's functions, and its manual links to the repository for what it lacks."
+dpkg-deb --extract bastion_*.deb unpacked
+[[ -s unpacked/usr/share/bastion/runbook.sh ]]
+grep -qF '](https://github.com/tallowmere/bastion/blob/main/internal/version/README.md)' unpacked/usr/share/doc/bastion/docs/versions.md
+grep -qF '](../CHANGELOG.md)' unpacked/usr/share/doc/bastion/docs/versions.md
+
 step "The package runs a cell."
 systemctl() { # enable --now UNIT
 	local unit=/usr/lib/systemd/system/$3.service
