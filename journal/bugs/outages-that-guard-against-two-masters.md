@@ -1,6 +1,6 @@
 # Four outages that stay, since each looks like a case that loses data
 
-**Found by** the simulator, the recorded checks and reviews. Each has a row in [the known issues](../../KNOWN_ISSUES.md), and a test that is expected to fail.
+**Found by** the simulator, the recorded checks and reviews. Each has a row in [the known issues](../../KNOWN_ISSUES.md) or [the limits](../../docs/limits.md#outages-that-need-an-operator), and a test that is expected to fail.
 The fixes below were weighed by argument, or by a control of the model where one is named. None was built.
 
 ## A vouch that comes before the replica hears of an earlier run
