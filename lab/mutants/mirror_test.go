@@ -8,6 +8,8 @@ func init() {
 			edit("mirror-wholeFrom", "revision >= wholeFrom", "true")},
 		{"mirror", "a transaction that fits is split", catcher{"mirror", "TestOnlyATransactionThatDoesNotFitIsSplit"}, never("mirror-whole")},
 		{"mirror", "a runner writes over a promotion", catcher{"mirror", "TestRunnerThatIsCutOffCannotUndoAPromotion"}, skip("mirror-record")},
+		{"mirror", "a runner trusts a copy that was altered unnoticed", catcher{"mirror", "TestNextRunnerMendsWhatTheLastHadNotNoticed"},
+			edit("mirror-digest", "record.Digest != w.record.Digest", "false")},
 		{"mirror", "a runner takes another source", refusals, edit("mirror-source", `record.State != ""`, "false")},
 		{"mirror", "a runner deletes what the destination had", refusals, never("mirror-empty")},
 		{"mirror", "a file that becomes unreadable is deleted", refusals, never("mirror-unreadable")},

@@ -27,7 +27,7 @@ func compare(ctx context.Context, source *bastion.Client, w *writer, have bastio
 		return 0, err
 	}
 	if want.Unreadable > 0 {
-		return 0, errUnreadable("some of " + w.root)
+		return 0, pb.Errorf(pb.Code_PERMISSION, "the runner may not read some of %s in the source, so a copy would lack that; let it, or mirror a smaller subtree", w.root)
 	}
 	w.record.State = Copying
 	if err := w.flush(ctx); err != nil {
@@ -45,7 +45,7 @@ func compare(ctx context.Context, source *bastion.Client, w *writer, have bastio
 		for i, path := range some {
 			if files[i] == nil {
 				passedOver = true
-			} else if err := w.add(ctx, w.become(path, kindOf(files[i].Dir, false), files[i].Bytes())); err != nil {
+			} else if err := w.add(ctx, w.become(path, nodeOf(files[i].Dir, false, files[i].Checksum), files[i].Bytes())); err != nil {
 				return 0, err
 			}
 		}
@@ -62,35 +62,35 @@ func compare(ctx context.Context, source *bastion.Client, w *writer, have bastio
 func (w *writer) prune(have, want bastion.Tree) (edits []edit) {
 	paths := slices.Sorted(maps.Keys(w.nodes))
 	for _, path := range slices.Backward(paths) {
-		if kindIn(want, w.root, path) != w.nodes[path] {
-			edits = append(edits, w.become(path, absent, nil)...)
+		if nodeIn(want, w.root, path).kind != w.nodes[path].kind {
+			edits = append(edits, w.become(path, node{}, nil)...)
 		}
 	}
 	for _, path := range paths {
-		if f, _ := have.Get(path); w.nodes[path] != absent && f.ACL != w.acl {
+		if f, _ := have.Get(path); w.nodes[path].kind != absent && f.ACL != w.acl {
 			edits = append(edits, edit{op: bastion.OpSetACL(path, w.acl), path: path, bytes: len(path) + editFraming})
 		}
 	}
 	return edits
 }
 
-// kindIn returns what a copy of a tree has at a path.
-func kindIn(tree bastion.Tree, root, path string) kind {
+// nodeIn returns what a copy of a tree has at a path.
+func nodeIn(tree bastion.Tree, root, path string) node {
 	f, exists := tree.Get(path)
 	dir, _ := name.Split(path)
 	if above, _ := tree.Get(dir); !exists || path != root && !above.Dir {
-		return absent
+		return node{}
 	}
-	return kindOf(f.Dir, f.Ephemeral)
+	return nodeOf(f.Dir, f.Ephemeral, f.Checksum)
 }
 
 // differing returns the paths that the copy lacks, or has other contents at, with each directory before what is in it.
 func differing(root string, have, want bastion.Tree) (paths []string) {
 	for path, f := range want.All() {
 		old, _ := have.Get(path)
-		kind := kindIn(want, root, path)
-		isSame := kind == kindIn(have, root, path) && (f.Dir || f.Checksum == old.Checksum && f.Size == old.Size)
-		if kind != absent && !isSame {
+		n := nodeIn(want, root, path)
+		isSame := n == nodeIn(have, root, path) && (f.Dir || f.Size == old.Size)
+		if n.kind != absent && !isSame {
 			paths = append(paths, path)
 		}
 	}
@@ -120,8 +120,4 @@ func fetch(ctx context.Context, source *bastion.Client, paths []string, tree bas
 		})
 	}
 	return files, all.Wait()
-}
-
-func errUnreadable(what string) error {
-	return pb.Errorf(pb.Code_PERMISSION, "the runner may not read %s in the source, so a copy would lack it; let it, or mirror a smaller subtree", what)
 }

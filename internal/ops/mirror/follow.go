@@ -57,7 +57,8 @@ func (w *writer) apply(ctx context.Context, p page, wholeFrom uint64) error {
 		return fmt.Errorf("the source: %w", p.err)
 	}
 	if len(p.Unreadable) > 0 { // mutant:mirror-unreadable
-		return errUnreadable(p.Unreadable[0].Path)
+		// That may be so no longer, which the comparison will show.
+		return fmt.Errorf("%w: the runner could not read %s at revision %d", bastion.ErrMissed, p.Unreadable[0].Path, p.Unreadable[0].Revision)
 	}
 	for rest := p.Changes; len(rest) > 0; {
 		n := 1
@@ -95,7 +96,7 @@ func (w *writer) checkOwn(p page) error {
 }
 
 // explain takes a step that did not fit the copy to mean that somebody has altered that. It then marks
-// the record, so that the next runner compares the trees even if this one dies first.
+// the record, so that readers know at once that the copy is not whole.
 func (w *writer) explain(ctx context.Context, err error) error {
 	for _, misfit := range []error{bastion.ErrNotFound, bastion.ErrExists, bastion.ErrNotEmpty, bastion.ErrIsDir, bastion.ErrNotDir} {
 		if errors.Is(err, misfit) {

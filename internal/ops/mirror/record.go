@@ -38,8 +38,10 @@ type Record struct {
 	Revision uint64 `json:"revision"`
 	// Confirmed is when the copy was last known to have all the source's changes, to within a second, by a runner's clock.
 	Confirmed time.Time `json:"confirmed,omitzero"`
+	// Digest is a sum over the nodes as the runners have left them. By it the next one finds what another has changed unnoticed.
+	Digest uint64 `json:"digest,string"`
 
-	// These are of its file, and zero if there is none. The generation is also the revision of the last change to the copy.
+	// These are of its file, and zero if there is none.
 	generation, aclGeneration uint64
 	acl                       bastion.ACL
 }

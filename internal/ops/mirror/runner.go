@@ -134,17 +134,21 @@ func (r Runner) keep(ctx context.Context, source *bastion.Client, cell *pb.Welco
 		return err
 	}
 	w.root, w.acl, w.record = r.Root, r.ACL, record
-	w.nodes, w.writes = map[string]kind{}, map[string]int{}
-	for path := range have.All() {
-		if kind := kindIn(have, r.Root, path); kind != absent {
-			w.nodes[path] = kind
+	w.nodes, w.writes = map[string]node{}, map[string]int{}
+	w.record.Digest = 0
+	hasOtherACL := record.acl != r.ACL
+	for path, f := range have.All() {
+		if n := nodeIn(have, r.Root, path); n.kind != absent {
+			w.nodes[path] = n
+			w.record.Digest += n.digest(path)
+			hasOtherACL = hasOtherACL || f.ACL != r.ACL
 		}
 	}
 	w.record.Source = pb.CellID(cell.CellId)
-	// The destination's feed shows what others have done to the copy since it was last known.
-	copyKnownAt, wholeFrom := record.generation, record.Revision
+	wholeFrom := record.Revision
+	isAltered := record.Digest != w.record.Digest // mutant:mirror-digest
 	isRestored := record.Source != w.record.Source
-	if mustCompare || record.State != Following || isRestored || record.acl != r.ACL {
+	if mustCompare || record.State != Following || isRestored || isAltered || hasOtherACL {
 		if record.acl != r.ACL {
 			if err := w.protectRecord(ctx); err != nil {
 				return err
@@ -153,13 +157,12 @@ func (r Runner) keep(ctx context.Context, source *bastion.Client, cell *pb.Welco
 		if wholeFrom, err = compare(ctx, source, w, have); err != nil {
 			return err
 		}
-		copyKnownAt = have.Revision
 	}
 	var streams sync.WaitGroup
 	defer streams.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	changes := stream(ctx, &streams, source, position{root: r.Root, revision: w.record.Revision})
-	alterations := stream(ctx, &streams, w.cell, position{root: r.Root, revision: copyKnownAt, statOnly: true})
+	alterations := stream(ctx, &streams, w.cell, position{root: r.Root, revision: have.Revision, statOnly: true})
 	return w.follow(ctx, changes, alterations, wholeFrom)
 }

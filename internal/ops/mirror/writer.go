@@ -2,8 +2,11 @@ package mirror
 
 import (
 	"context"
+	"encoding/binary"
 	"slices"
 	"strings"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/name"
@@ -26,12 +29,37 @@ const (
 	directory
 )
 
+// A node is what the copy has at a path.
+type node struct {
+	kind     kind
+	checksum uint64 // of a file
+}
+
+func nodeOf(isDir, isEphemeral bool, checksum uint64) node {
+	switch {
+	case isDir:
+		return node{kind: directory}
+	case isEphemeral:
+		return node{}
+	}
+	return node{file, checksum}
+}
+
+// digest returns the node's term in the sum that is Record.Digest.
+func (n node) digest(path string) uint64 {
+	if n.kind == absent {
+		return 0
+	}
+	return xxhash.Sum64(binary.BigEndian.AppendUint64(append([]byte(path), byte(n.kind)), n.checksum))
+}
+
 // An edit is a change to one path of the copy.
 type edit struct {
 	op      bastion.Op
 	setsACL bool // as well, which only the root needs
 	path    string
 	bytes   int
+	digest  uint64 // what it adds to the record's
 	// isWrite says that it only replaces a file's contents, so that a later such edit can take its place.
 	isWrite bool
 }
@@ -52,7 +80,7 @@ type writer struct {
 
 	// These two are as they will be once the batch has been committed.
 	record Record
-	nodes  map[string]kind
+	nodes  map[string]node
 
 	batch        []edit
 	steps, bytes int
@@ -61,29 +89,30 @@ type writer struct {
 }
 
 // become returns the edits that make a path what the source has, and takes them to be made. A directory that goes must be empty by then.
-func (w *writer) become(path string, want kind, contents []byte) (edits []edit) {
-	if dir, _ := name.Split(path); path != w.root && w.nodes[dir] != directory {
+func (w *writer) become(path string, want node, contents []byte) (edits []edit) {
+	if dir, _ := name.Split(path); path != w.root && w.nodes[dir].kind != directory {
 		return nil // ZooKeeper's nodes are the children of files
 	}
-	add := func(op bastion.Op, bytes int) {
-		edits = append(edits, edit{op: op, path: path, bytes: 2*len(path) + bytes + editFraming})
+	add := func(op bastion.Op, result node, bytes int) {
+		digest := result.digest(path) - w.nodes[path].digest(path)
+		edits = append(edits, edit{op: op, path: path, bytes: 2*len(path) + bytes + editFraming, digest: digest})
 	}
-	was := w.nodes[path]
-	if was != want && was != absent {
-		add(bastion.OpDelete(path), 0)
+	was := w.nodes[path].kind
+	if was != want.kind && was != absent {
+		add(bastion.OpDelete(path), node{}, 0)
 		delete(w.nodes, path)
 	}
 	switch {
-	case want == file:
-		add(bastion.OpWrite(path, contents), len(contents))
+	case want.kind == file:
+		add(bastion.OpWrite(path, contents), want, len(contents))
 		edits[len(edits)-1].isWrite = true
-	case want == directory && was != want:
-		add(bastion.OpMkdir(path), 0)
+	case want.kind == directory && was != directory:
+		add(bastion.OpMkdir(path), want, 0)
 	default:
 		return edits
 	}
 	w.nodes[path] = want
-	edits[len(edits)-1].setsACL = path == w.root && was != want
+	edits[len(edits)-1].setsACL = path == w.root && was != want.kind
 	return edits
 }
 
@@ -91,31 +120,21 @@ func (w *writer) become(path string, want kind, contents []byte) (edits []edit) 
 func (w *writer) editsFor(changes []*pb.FeedChange) (edits []edit) {
 	changes = slices.DeleteFunc(slices.Clone(changes), func(c *pb.FeedChange) bool { return c.Kind == pb.FeedChange_ACL_SET })
 	slices.SortFunc(changes, func(a, b *pb.FeedChange) int { return strings.Compare(a.Path, b.Path) })
-	wanted := func(c *pb.FeedChange) kind {
+	wanted := func(c *pb.FeedChange) node {
 		if c.Kind == pb.FeedChange_DELETED {
-			return absent
+			return node{}
 		}
-		return kindOf(c.Stat.GetDir(), c.Stat.GetEphemeral())
+		return nodeOf(c.Stat.GetDir(), c.Stat.GetEphemeral(), c.Stat.GetChecksum())
 	}
 	for _, c := range slices.Backward(changes) {
-		if w.nodes[c.Path] != wanted(c) {
-			edits = append(edits, w.become(c.Path, absent, nil)...)
+		if w.nodes[c.Path].kind != wanted(c).kind {
+			edits = append(edits, w.become(c.Path, node{}, nil)...)
 		}
 	}
 	for _, c := range changes {
 		edits = append(edits, w.become(c.Path, wanted(c), c.Contents)...)
 	}
 	return edits
-}
-
-func kindOf(isDir, isEphemeral bool) kind {
-	switch {
-	case isDir:
-		return directory
-	case isEphemeral:
-		return absent
-	}
-	return file
 }
 
 // add puts edits in one transaction if they fit in one, and otherwise marks the copy Copying. The caller then says what the record is after them.
@@ -147,6 +166,7 @@ func (w *writer) hasRoom(edits ...edit) bool {
 }
 
 func (w *writer) append(e edit) {
+	w.record.Digest += e.digest
 	w.bytes += e.bytes
 	if at, ok := w.writes[e.path]; ok && e.isWrite {
 		w.bytes -= w.batch[at].bytes
