@@ -19,7 +19,6 @@ import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.ArrayList;
 import java.util.Base64;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -36,8 +35,6 @@ import javax.net.ssl.X509TrustManager;
 /** One reading of a directory that 'bastion certs issue' made. docs/security.md has the rules. */
 record Credentials(String authorities, String certificate, String key, String revoked) {
   private static final Pattern IDENTITY = Pattern.compile("bastion://([^/]+)/([a-z]+)/(.+)");
-  private static final Pattern SERIAL = Pattern.compile("(?i)(?:serial=)?(?:0x)?([0-9a-f]+(?::[0-9a-f]+)*)(?:[\\s#].*)?");
-  private static final Pattern NOT_A_SERVER = Pattern.compile("^[^#]*bastion://[^/]+/(client|admin|backup)/");
   private static final int URI_NAME = 6; // among a certificate's alternative names
 
   static Credentials read(Path dir) throws IOException {
@@ -55,7 +52,7 @@ record Credentials(String authorities, String certificate, String key, String re
   /** Returns these with the further revocations that can be read in a text. */
   Credentials alsoRevoking(String text) {
     var known = revoked.lines().map(String::strip).toList();
-    var added = text.lines().map(String::strip).filter(line -> SERIAL.matcher(line).matches() && !known.contains(line));
+    var added = text.lines().map(String::strip).filter(line -> Revoked.hasSerial(line) && !known.contains(line));
     return new Credentials(authorities, certificate, key, added.reduce(revoked, (all, line) -> all + "\n" + line));
   }
 
@@ -73,7 +70,7 @@ record Credentials(String authorities, String certificate, String key, String re
     var trust = TrustManagerFactory.getInstance("PKIX");
     trust.init(store);
     String cell = identity(certificates(certificate, "tls.crt").get(0)).cell();
-    var servers = new ServerCheck((X509TrustManager) trust.getTrustManagers()[0], cell, revokedSerials());
+    var servers = new ServerCheck((X509TrustManager) trust.getTrustManagers()[0], cell, Revoked.serials(revoked));
     var context = SSLContext.getInstance("TLSv1.3");
     context.init(keyManagers(), new TrustManager[] {servers}, null);
     return context;
@@ -107,22 +104,6 @@ record Credentials(String authorities, String certificate, String key, String re
     byte[] signed = signature.sign();
     signature.initVerify(certificate.getPublicKey());
     return signature.verify(signed);
-  }
-
-  /** Goes by the number, whoever issued it, so it may refuse more servers than the Go client does. */
-  private Set<BigInteger> revokedSerials() throws GeneralSecurityException {
-    var serials = new HashSet<BigInteger>();
-    for (String line : revoked.lines().map(String::strip).toList()) {
-      if (line.isEmpty() || line.startsWith("#") || NOT_A_SERVER.matcher(line).find()) {
-        continue;
-      }
-      var serial = SERIAL.matcher(line);
-      if (!serial.matches()) {
-        throw new GeneralSecurityException("a line of revoked does not begin with a serial number in hex: " + line);
-      }
-      serials.add(new BigInteger(serial.group(1).replace(":", ""), 16));
-    }
-    return serials;
   }
 
   private static List<byte[]> pem(String text, String label) {

@@ -118,6 +118,11 @@ final class Servers {
     if (id != null && cellId != null && !id.equals(cellId)) { // a restored cell accepts its original's id
       return failure(server, Verdict.REFUSED, Kind.INVALID, "it is of cell " + id + ", and not of " + cellId + "; after a restore, connect again");
     }
+    // An earlier release gives no id, and might be of a restored cell. A request can be refused before it gets one.
+    boolean isOfCell = response.statusCode() == 200 || headers.firstValue("Bastion-Error").isPresent();
+    if (id == null && isOfCell) {
+      return failure(server, Verdict.REFUSED, Kind.INVALID, "it does not say of which cell it is; upgrade it, or call through an agent");
+    }
     if (response.statusCode() == 200) {
       return new Outcome(server, Verdict.ANSWERED, sent, id, Json.parse(body), null);
     }

@@ -3,15 +3,21 @@ package io.github.tallowmere.bastion;
 import static io.github.tallowmere.bastion.Expect.equal;
 import static io.github.tallowmere.bastion.Expect.fails;
 import static io.github.tallowmere.bastion.Expect.throwsA;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.sun.net.httpserver.HttpServer;
 import io.github.tallowmere.bastion.BastionException.Kind;
 import io.github.tallowmere.bastion.Lease.State;
 import io.github.tallowmere.bastion.LeaseTimer.Moment;
 import java.io.IOException;
+import java.math.BigInteger;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -43,6 +49,32 @@ final class RuleChecks {
     equal(timer.at(at(11)).state(), State.JEOPARDY);
     equal(timer.at(at(56)).state(), State.JEOPARDY);
     equal(timer.at(at(57)).state(), State.EXPIRED);
+  }
+
+  void testRevokedIsReadInEveryFormThatServersTake() throws Exception {
+    var random = new BigInteger("7d3f09a1c25b48e6", 16);
+    for (String line : List.of(
+        "7D3F09A1C25B48E6 lost", "serial=0x7d3f09a1c25b48e6", "Serial Number: 7d:3f:09:a1:c2:5b:48:e6", "7d 3f 09 a1 c2 5b 48 e6 lost", "7d-3f-09-a1-c2-5b-48-e6",
+        random + " lost", random + " (0x7d3f09a1c25b48e6)", "1111111111111111a, 7d3f09a1c25b48e6", "\"7d3f09a1\u200bc25b48e6\",lost",
+        "7d3f09a1c25b48e6 stolen by bastion://prod/client/laptop")) {
+      equal(line + ": " + Revoked.serials("# a comment\n\n" + line).contains(random), line + ": true");
+    }
+    equal(Revoked.serials("4096 (0x1000)\r10 bastion://prod/client/laptop\n11 bastion://prod/proxy/p1"), Set.of(BigInteger.valueOf(0x1000), BigInteger.valueOf(0x11)));
+    throwsA(GeneralSecurityException.class, () -> Revoked.serials("the laptop"));
+  }
+
+  // Earlier releases do not say which cell answers, and a restored cell takes calls that name its original.
+  void testServerThatDoesNotNameItsCellIsRefused() throws Exception {
+    var server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    server.createContext("/", exchange -> {
+      byte[] body = ("{\"secret\": \"1\", \"id\": \"1\", \"lease\": " + TERMS + "}").getBytes(UTF_8);
+      exchange.sendResponseHeaders(200, body.length);
+      exchange.getResponseBody().write(body);
+      exchange.close();
+    });
+    server.start();
+    var builder = Client.builder("127.0.0.1:" + server.getAddress().getPort());
+    equal(fails(Kind.INVALID, builder::connect).getMessage().contains("upgrade"), true);
   }
 
   void testLapseCountsThoughNobodyLooked() {
