@@ -138,8 +138,11 @@ final class Call {
     int server = nextServer();
     attempts.add(new Attempt(server, Threads.start(() -> outcomes.add(servers.attempt(server, method, body)))));
     sent++;
+    // A server gives a renewal only to the session's newest KeepAlive there, so hasty repeats would each cost the last its answer.
+    boolean willRepeat = sent >= servers.count();
+    patience = willRepeat ? Math.max(patience, PATIENCE) : patience;
     nextAt = waits ? Clock.NEVER : now + patience;
-    if (sent >= servers.count()) {
+    if (willRepeat) {
       patience = Math.min(patience + patience / 4, MAX_PATIENCE);
     }
   }

@@ -77,6 +77,17 @@ final class RuleChecks {
     equal(fails(Kind.INVALID, builder::connect).getMessage().contains("upgrade"), true);
   }
 
+  void testSlowRenewalIsNotOvertakenAtItsOwnServer() throws Exception {
+    var calls = new AtomicLong();
+    var server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    server.createContext("/", exchange -> calls.incrementAndGet());
+    server.start();
+    var servers = new Servers("", "127.0.0.1:" + server.getAddress().getPort(), new Http(null), false);
+    var renewal = new Call(servers, "KeepAlive", new Json()).renewing(SECOND / 10);
+    fails(Kind.UNAVAILABLE, () -> renewal.run(Clock.after(Duration.ofSeconds(1)), () -> {}));
+    equal(calls.get() <= 1, true);
+  }
+
   void testLapseCountsThoughNobodyLooked() {
     var timer = new LeaseTimer(at(0), TERMS);
     equal(timer.at(at(1)).lapses(), 0L);
