@@ -127,7 +127,7 @@ func (r Runner) inspect(ctx context.Context, destination *bastion.Client, source
 	return record, nodes, nil
 }
 
-// keep goes on from the record, after comparing the trees if it must.
+// keep goes on from the record, after comparing the trees if it must. The destination's feed shows what others do to the copy from then on.
 func (r Runner) keep(ctx context.Context, source *bastion.Client, cell *pb.Welcome, w *writer, mustCompare bool) error {
 	record, have, err := r.inspect(ctx, w.cell, cell)
 	if err != nil {
