@@ -268,6 +268,7 @@ A page is marked **superseded** where a later one replaced its design. Pages nam
 | [check-of-java-agent-and-mirror](runs/check-of-java-agent-and-mirror.md) | an independent check of Java, the agent, mirrors and queues: a copy that stayed different, and renewals that overtook one another |
 | [reading-of-the-threads](runs/reading-of-the-threads.md) | an independent reading of the stages, the paced fan-out and the replaced tests, with runs under the race detector |
 | [check-of-disks](runs/check-of-disks.md) | an independent check of unread files, checks of the disk and renewed folders, on failing sectors and through power cuts |
+| [check-of-refills-and-early-polls](runs/check-of-refills-and-early-polls.md) | an independent check of dropped states, early polls and declared bad disks, through power cuts, and of the tests that changed with them |
 | [costs-at-b30bd03c](costs-at-b30bd03c.md) | what each fix of release 0.3 cost |
 | [contradictions-in-the-manual](runs/contradictions-in-the-manual.md) | where the manual contradicted itself, or the brief |
 | [faults-put-down-to-starvation](runs/faults-put-down-to-starvation.md) | faults that had been blamed on a starved machine |

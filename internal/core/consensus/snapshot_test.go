@@ -7,8 +7,8 @@ import (
 
 const smallLog = 4 << 10
 
-func cellWithSmallLogs(t *testing.T) (*cell, *replica, []*replica) {
-	c := newCell(t, 1, 3)
+func cellWithSmallLogs(t *testing.T, options ...func(*cell)) (*cell, *replica, []*replica) {
+	c := newCell(t, 1, 3, options...)
 	for _, r := range c.replicas {
 		r.cfg.LogBytes = smallLog
 	}
@@ -51,7 +51,12 @@ func TestLogIsNotKeptWithoutBound(t *testing.T) {
 }
 
 func TestCrashBetweenSwappingTheStoreAndResettingTheLog(t *testing.T) {
-	c, master, rest := cellWithSmallLogs(t)
+	t.Run("after a drop", func(t *testing.T) { crashBeforeResettingTheLog(t, 1) })
+	t.Run("beside the old log", func(t *testing.T) { crashBeforeResettingTheLog(t, 0, neverStamping) })
+}
+
+func crashBeforeResettingTheLog(t *testing.T, drops int, options ...func(*cell)) {
+	c, master, rest := cellWithSmallLogs(t, options...)
 	r := rest[0]
 	r.crash()
 	c.write(master, 200)
@@ -59,6 +64,9 @@ func TestCrashBetweenSwappingTheStoreAndResettingTheLog(t *testing.T) {
 	c.await("it accepts a snapshot", func() bool { return r.node.log.installing != nil && r.node.log.installing.Index != 0 })
 	r.queue = nil
 	r.crash()
+	if c.drops != drops {
+		c.fail("it dropped its state %d times", c.drops)
+	}
 	r.disk.store = r.staged
 	r.start()
 	if r.node.self.state == lost || r.node.Position().Index != r.staged.at.Index {
