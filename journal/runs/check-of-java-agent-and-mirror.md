@@ -26,6 +26,7 @@ Servers take all of those, so nothing told the operator that Java still trusted 
   The record now has a sum over the copy's paths and checksums, which the next runner checks against the tree that it reads anyway: 0 of 30. To compare at every turn would have marked a sound copy `copying` each time.
 - A runner that had exited over an unreadable file exited again after the right was given back, since the feed replayed the loss. It now compares the trees, which shows the rights of the present.
 - A destination in TLS, a killed runner with a second waiting, a missing parent and a narrower `--read` all worked.
+- Not mended: a mirror of ZooKeeper's mount is a plain file, and says `following`. None of its nodes is copied, as documented, but a refusal would be clearer.
 
 ## Slow links
 
@@ -39,6 +40,12 @@ always at the same proxy, so each repeat cost the last its answer. A repeat at a
 | directly, after | 0 |
 
 Those two were sessions with leases of 3 s, and were not traced. A renewal that takes over a second is still overtaken. The whole cure is for a proxy to answer each connection's own `KeepAlive`.
+
+After these changes, through agents, three trials of `pause_master` and `kill_master` had no violation. Nor had seed 5, with 58 faults and 4,641 operations in restored cells.
+
+## The agent
+
+None of 13,589 reads by `GET`, `Read` and `Poll` was older than the last acknowledged of 1,178 writes, while the agent was frozen three times for 4 s. A user in `--allow` was admitted, and another got 403.
 
 ## The queue's turns
 
