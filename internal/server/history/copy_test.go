@@ -180,7 +180,7 @@ func TestAnAnswerWaitsForWhatTheMasterHasAcknowledged(t *testing.T) {
 	})
 }
 
-// A heldStore answers once it is closed.
+// A heldStore answers once for each token, and always once it is closed.
 type heldStore chan struct{}
 
 func (s heldStore) Get(string) ([]byte, error) { <-s; return nil, nil }
@@ -190,11 +190,12 @@ func TestAnAnswerWaitsForTheRestOfTheLastEntry(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t, 1, Config{})
 		r.save(put("/f", "v"))
-		m, store := r.members[0], make(heldStore)
+		m, store := r.members[0], make(heldStore, 1)
+		store <- struct{}{} // for the first of two rounds of reading
 		defer close(store)
 		s := Save{StoreIndex: r.index, Index: r.index + 1, View: func() (Store, error) { return store, nil }}
 		s.Revision, s.LastRevision = r.revision, r.revision+1
-		for i, old := range []*pb.PastNode{{Size: maxBlockBytes, Contents: make([]byte, maxBlockBytes)}, {Size: 1, HasContents: true}} {
+		for i, old := range []*pb.PastNode{{Size: maxBlockBytes, Contents: make([]byte, maxBlockBytes)}, {Size: maxReadBytes, HasContents: true}, {Size: 1, HasContents: true}} {
 			s.List = append(s.List, &pb.HistoryEvent{Path: "/f", Revision: s.LastRevision, Number: pb.FirstNumberIn(s.Index) + uint64(i), Old: old})
 		}
 		r.index++
