@@ -251,3 +251,8 @@ But in one later run beside two other packages, a sleeping goroutine was never o
 The dead follower was started again, proved itself at once, and logged nothing more. The probe that makes a `PUT` at its HTTP port, with tries of 2 s, had no success for 58 s, and was then served.
 No session was lost, not even that of the probe pinned to the same replica, and no answer was wrong. **It is not traced.** That episode alone, on a new cell, passed in each of seven tries, and the whole series of that activity in each of three. The probe now logs why its tries fail.
 58 s is a lease and a grace period, so we suspect that the session which the port had just opened got no renewal. But 262 restarts of a follower, each with `PUT`s from its first moment, and most beside a handover or a master that was paused in bursts, did not show it: the longest took 6.7 s, on two crowded cores.
+
+## The promises, at a load average of 340
+
+Eight tests of `lab/promises` failed in one run under the race detector, beside the mutants, three other parts of CI and three fault campaigns. Most had a session expire after the test had made no progress for about 140 s, while its servers kept their master.
+We take that for starvation of the one process that has all the clients, and did not show it. The next run, at a load average of 220, passed. Eleven mutants' catchers ran out of time at the lowest priority; alone they take 6 and 20 s.

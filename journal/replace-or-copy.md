@@ -57,6 +57,7 @@ A frozen member takes the cell's own calls and leaves them waiting. A restoratio
 `TestASlowRestorationBeatsTheOldCell` has its 0.9 s back at every kind of address.
 
 Nobody calls proxies, so no such word can be had for them. **A frozen proxy that the cell has lost costs each new caller that lists it a second,** and so does a frozen replica of a cell that still runs `1c4515cb`. The tests of a lost server changed to say that.
+An independent check found that a frozen replica costs it too if a proxy answers first, since only replicas give that list: 10 of 14 commands waited, where 4 had.
 An address that takes no connection in 25 ms and twice the cell's time is still passed over. To wait for that would slow every caller beside every dead machine, and no finite wait would end the case.
 
 ## What went
