@@ -267,6 +267,7 @@ A page is marked **superseded** where a later one replaced its design. Pages nam
 | [check-of-the-history](runs/check-of-the-history.md) | an independent check of history and undo, and of files that are cut in steps: four leaks, and a sound file deleted |
 | [check-of-java-agent-and-mirror](runs/check-of-java-agent-and-mirror.md) | an independent check of Java, the agent, mirrors and queues: a copy that stayed different, and renewals that overtook one another |
 | [reading-of-the-threads](runs/reading-of-the-threads.md) | an independent reading of the stages, the paced fan-out and the replaced tests, with runs under the race detector |
+| [check-of-shards-and-refusals](runs/check-of-shards-and-refusals.md) | an independent check of shards and refusals: an overload that ended an election, and a feed that waited for a dead replica |
 | [check-of-disks](runs/check-of-disks.md) | an independent check of unread files, checks of the disk and renewed folders, on failing sectors and through power cuts |
 | [check-of-refills-and-early-polls](runs/check-of-refills-and-early-polls.md) | an independent check of dropped states, early polls and declared bad disks, through power cuts, and of the tests that changed with them |
 | [costs-at-b30bd03c](costs-at-b30bd03c.md) | what each fix of release 0.3 cost |

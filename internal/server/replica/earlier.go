@@ -62,7 +62,7 @@ func (r *Replica) fetchEarlierFromAll(isDone map[string]bool) (isAwaited, isSile
 	for _, peer := range peers {
 		switch {
 		case peer.Name == r.cfg.Name, isDone[peer.Name]:
-		case slices.Contains(silent, peer.Name):
+		case slices.Contains(silent, peer.Addr):
 			isSilent = true
 		case r.fetchEarlierFrom(peer):
 			isDone[peer.Name] = true
@@ -73,7 +73,7 @@ func (r *Replica) fetchEarlierFromAll(isDone map[string]bool) (isAwaited, isSile
 	return isAwaited, isSilent
 }
 
-// earlierSources returns the replicas with the master last, and the names of those that are silent.
+// earlierSources returns the replicas with the master last, and the addresses of those that are silent.
 func (r *Replica) earlierSources() (peers []*pb.Address, silent []string) {
 	peers, master := r.proxy.Replicas()
 	if i := slices.Index(peers, master); i >= 0 {

@@ -1,10 +1,12 @@
 package replica_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/ops/admin"
@@ -58,6 +60,26 @@ func TestFeedIsToldWhenNoReplicaHasItsChanges(t *testing.T) {
 	}
 	must(t, cell.Replicas[0].Close())
 	must(t, cell.Restart(0))
+	if _, err := c.Follow("/", tree.Revision).Next(ctx); !errors.Is(err, bastion.ErrMissed) {
+		t.Errorf("the feed gives %v", err)
+	}
+}
+
+func TestFeedDoesNotWaitForADeadReplicasChanges(t *testing.T) {
+	ctx, cell, c := start(t, replica.Config{LogBytes: 64 << 10})
+	tree, err := c.ReadTree(ctx, "/")
+	must(t, err)
+	for i := range 100 {
+		_, err := c.Write(ctx, fmt.Sprint("/", i), []byte(contents(i)))
+		must(t, err)
+	}
+	for _, r := range cell.Replicas {
+		must(t, r.Close())
+	}
+	must(t, cell.Restart(0))
+	must(t, cell.Restart(1))
+	ctx, cancel := context.WithTimeout(ctx, 20*time.Second) // less than the master's patience
+	defer cancel()
 	if _, err := c.Follow("/", tree.Revision).Next(ctx); !errors.Is(err, bastion.ErrMissed) {
 		t.Errorf("the feed gives %v", err)
 	}
