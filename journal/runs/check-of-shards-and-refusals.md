@@ -22,10 +22,11 @@ No run gave a wrong answer.
 | large | mixed; a storm against caches | `Lead` failed in both. The second also timed out at its end, starved by the tester's own builds. |
 | large, with the first fix | storms, disks, members, the network, a crowd of 3,200 | passed |
 | large, later | mixed | After every replica was killed, the new master answered nothing for 4 s, and calls took up to 6.4 s where 5 are allowed. The tester was compiling on the same cores, but the cause was not shown. |
+| large, with both fixes | kills of many replicas | passed, with at most 3.4 s after an outage |
 | large, with `-race` | processes; handovers and lost clients | No race. Waits passed their limits, since the cores were full. |
 | as shipped | sick servers; a fleet of 51,000 | passed |
 | mixed with `1c4515cb` | proxies, twice; processes | One was starved as above, and missed only limits of time. Two passed. |
-| founded by `1c4515cb` | processes, twice; all | The last found the wait of a feed. |
+| founded by `1c4515cb` | processes, twice; all; mixed | The third found the wait of a feed. The last had both fixes, and passed. |
 | large | `torture --rules`; `region` packed, at a hundredth | no violation in 46,409 and 1,003,195 operations |
 
 The check was changed in two ways. A barrier now has rounds. A `Take` may pass as many free items as there are other consumers taking, which the manual now allows; the old rule objected in two runs.
