@@ -72,7 +72,7 @@ power-test:
 
 # The next two hold every wait to P10's 5 s, so they need 16 cores that are otherwise idle.
 serving-test:
-	go test -C lab -count=1 -timeout=30m ./promises -run TestLoadAsShipped -serving.long
+	go test -C lab -count=1 -timeout=30m ./promises -run 'TestLoadAsShipped|TestAFullMaster' -serving.long
 
 # This seed once found a bug. A minute is long enough to reach a trial.
 # The second run has what only a large cell does, with quotas and more of ZooKeeper's nodes.

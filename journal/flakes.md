@@ -256,3 +256,9 @@ No session was lost, not even that of the probe pinned to the same replica, and 
 
 Eight tests of `lab/promises` failed in one run under the race detector, beside the mutants, three other parts of CI and three fault campaigns. Most had a session expire after the test had made no progress for about 140 s, while its servers kept their master.
 We take that for starvation of the one process that has all the clients, and did not show it. The next run, at a load average of 220, passed. Eleven mutants' catchers ran out of time at the lowest priority; alone they take 6 and 20 s.
+
+## An overloaded cell whose rate fell to a quarter
+
+`TestAFullMasterRefusesTheExcessInTime` failed once in CI: its best second made 2,222 changes, and its last 589. It began as the lab's other packages did, and the load average then rose to over 100.
+Alone it passed five times of five, twice under the race detector, and its overloaded seconds made 1,288 to 2,343 with no trend. So we infer that its neighbours took the cores, and did not show it.
+The same comparison is now made in `make serving-test`, which has the machine to itself. Beside other tests it still demands that every call is made or refused within 5 s.
