@@ -86,3 +86,32 @@ bastion-lab run lab/workloads/region.yaml --packed --json FILE
 Caches lapsed by the hundred thousand once the drivers were a second late. We took no profile.
 
 The five calls, two of `cas` and three writes, failed with "the cell has forgotten the results in this session's idle lanes", which is an unknown outcome. We did not trace them.
+
+## `region` at 0.25, packed, at three times its rates
+
+`dd304136` against `46912af3`, in turn, with [the same command as before](after-the-stages.md). The drivers kept up in no run, and the host spoiled the first.
+
+| | `dd304136` | `46912af3` |
+|---|---|---|
+| the machine's wait for its host's CPUs, s | 944, 82, 67 | 59, 45, 31 |
+| p99 before the fault | 1,975, 90, 71 | 66, 51, 51 |
+| worst second | 27,963, 6,546, 9,134 | 815, 480, 3,934 |
+| of reads | 27,917, 2,768, 700 | 126, 111, 235 |
+| most changes a second, of 40,000 | 19,200, 37,900, 36,200 | 39,200, 39,000, 38,600 |
+| the coordinator, % busy | 95, 77, 82 | 85, 84, 82 |
+| replicas' CPU, s | 420, 520, 501 | 526, 539, 526 |
+
+The master takes 6.2 cores where it took 5.0, and **has four or five threads waiting for a core where it had 0.7,** with a third of the machine idle. That is not traced.
+
+## Storms, packed at 0.25
+
+One run each of `6ed5cab2`, on a quiet host. The drivers were 12 to 33 ms late, over the 10 allowed. None had a violation, and only the herd's own calls failed.
+
+| | measured | mark |
+|---|---|---|
+| first start | 11.2 s | 10 |
+| `region-cold-start` | 17.9 s, with a worst second of 2.5 s | 15 |
+| `region-herd` | 50,000 a second were done; the others' p99 was 146 to 238 ms; normal within 6 s | 100 ms |
+| `region-publish` | acknowledged within 1.8 s; the last watcher at most 212 ms later; the others' worst second 67 ms | 3 s; 1.5 s; 100 ms |
+
+Two pairs of `region` at 0.25 with sockets were spoiled by their host, with drivers 2.6 to 30 s late. The servers took 18.0 and 19.1 GiB, and the release's 22.6 and 22.9. The release lost 200 sessions in one; `6ed5cab2` lost none.
