@@ -559,9 +559,12 @@ type ClientFrame struct {
 	// It replaces the last. Until there has been one there is no limit. See ServerFrame.fragment.
 	ReplyAllowance uint32 `protobuf:"varint,42,opt,name=reply_allowance,json=replyAllowance,proto3" json:"reply_allowance,omitempty"`
 	// Answers ServerFrame.wants_receipt. A client that will do so also sets this with its acks, and no other is asked.
-	Receipt       bool `protobuf:"varint,7,opt,name=receipt,proto3" json:"receipt,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Receipt bool `protobuf:"varint,7,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// With keep_alive: the sender will cache nothing by the renewal, and wants it even if another connection of the
+	// session has sent a newer KeepAlive meanwhile. Without it, or at release 0.7, only the newest's connection is answered.
+	SessionLeaseOnly bool `protobuf:"varint,8,opt,name=session_lease_only,json=sessionLeaseOnly,proto3" json:"session_lease_only,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ClientFrame) Reset() {
@@ -660,6 +663,13 @@ func (x *ClientFrame) GetReplyAllowance() uint32 {
 func (x *ClientFrame) GetReceipt() bool {
 	if x != nil {
 		return x.Receipt
+	}
+	return false
+}
+
+func (x *ClientFrame) GetSessionLeaseOnly() bool {
+	if x != nil {
+		return x.SessionLeaseOnly
 	}
 	return false
 }
@@ -1186,7 +1196,7 @@ const file_frame_proto_rawDesc = "" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\"1\n" +
 	"\aAddress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04addr\x18\x02 \x01(\tR\x04addr\"\xe2\x02\n" +
+	"\x04addr\x18\x02 \x01(\tR\x04addr\"\x90\x03\n" +
 	"\vClientFrame\x12/\n" +
 	"\brequests\x18\x01 \x03(\v2\x13.bastion.v1.RequestR\brequests\x12\x1d\n" +
 	"\n" +
@@ -1198,7 +1208,8 @@ const file_frame_proto_rawDesc = "" +
 	"\bfragment\x18( \x01(\fR\bfragment\x12#\n" +
 	"\rlast_fragment\x18) \x01(\bR\flastFragment\x12'\n" +
 	"\x0freply_allowance\x18* \x01(\rR\x0ereplyAllowance\x12\x18\n" +
-	"\areceipt\x18\a \x01(\bR\areceipt\"\xa7\x06\n" +
+	"\areceipt\x18\a \x01(\bR\areceipt\x12,\n" +
+	"\x12session_lease_only\x18\b \x01(\bR\x10sessionLeaseOnly\"\xa7\x06\n" +
 	"\vServerFrame\x12+\n" +
 	"\areplies\x18\x01 \x03(\v2\x11.bastion.v1.ReplyR\areplies\x12-\n" +
 	"\arenewal\x18\x02 \x01(\v2\x13.bastion.v1.RenewalR\arenewal\x12>\n" +

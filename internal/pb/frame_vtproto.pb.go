@@ -537,6 +537,16 @@ func (m *ClientFrame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if m.SessionLeaseOnly {
+		i--
+		if m.SessionLeaseOnly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.Receipt {
 		i--
 		if m.Receipt {
@@ -1310,6 +1320,9 @@ func (m *ClientFrame) SizeVT() (n int) {
 		n += 2
 	}
 	if m.Receipt {
+		n += 2
+	}
+	if m.SessionLeaseOnly {
 		n += 2
 	}
 	l = len(m.Fragment)
@@ -2950,6 +2963,26 @@ func (m *ClientFrame) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Receipt = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SessionLeaseOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SessionLeaseOnly = bool(v != 0)
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Fragment", wireType)

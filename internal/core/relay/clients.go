@@ -26,6 +26,7 @@ type ClientID uint64
 type clientTable struct {
 	byID      map[ClientID]*client
 	bySession map[uint64]*client // by token; each is also in byID
+	renewers  renewers
 }
 
 // A client is one connection.
@@ -53,6 +54,7 @@ type client struct {
 	sentStamps []int64 // of its KeepAlives, in order, from the last one that was answered
 
 	awaitsRenewals bool // it is a ZooKeeper connection, whose every reply waits for one (Z1)
+	isRenewer      bool // it is in renewers
 
 	firstStamps [2]int64 // its memory, until it has had more
 	pendingAcks int      // invalidations passed to it, less acknowledgements passed on
@@ -96,7 +98,7 @@ type callRef struct {
 }
 
 func newClientTable() clientTable {
-	return clientTable{byID: map[ClientID]*client{}, bySession: map[uint64]*client{}}
+	return clientTable{byID: map[ClientID]*client{}, bySession: map[uint64]*client{}, renewers: renewers{}}
 }
 
 func (t *clientTable) len() int { return len(t.byID) }
@@ -114,6 +116,7 @@ func (t *clientTable) add(now clock.Instant, id ClientID, principal *pb.Principa
 func (t *clientTable) remove(id ClientID) {
 	c := t.byID[id]
 	delete(t.byID, id)
+	t.renewers.remove(c)
 	if t.isCurrent(c) {
 		delete(t.bySession, c.token)
 		c.current = false

@@ -87,6 +87,9 @@ func (r *Relay) FromHandle(now clock.Instant, c Handle, f *pb.ClientFrame) {
 			r.uplink.queueLocation(c)
 		}
 		r.clients.noteKeepAlive(c, f.KeepAlive)
+		if f.SessionLeaseOnly {
+			r.clients.renewers.add(c)
+		}
 		r.uplink.queueKeepAlive(c)
 		r.uplink.isRenewalAwaited = r.uplink.isRenewalAwaited || c.awaitsRenewals
 	}

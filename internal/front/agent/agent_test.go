@@ -274,3 +274,20 @@ func TestListingThatNeedsPages(t *testing.T) {
 	}
 	expect.Equal(t, found, children)
 }
+
+// The other connection stands for a repeat of the call that is always newer.
+func TestKeepAliveIsAnsweredThoughAnotherHasOvertakenIt(t *testing.T) {
+	c := startCell(t)
+	a := c.startAgent(agent.DefaultCacheBytes)
+	session := expect.That(a.Open(c.ctx, &api.OpenRequest{Lease: durationpb.New(time.Minute)})).OK(t)
+	nc, _, err := wire.Dial(c.ctx, wire.DialerFrom(nil), c.Addrs(), &pb.Hello{Session: session.Secret, Principal: &pb.Principal{Name: "alice"}})
+	expect.Is(t, err, nil)
+	other := wire.NewConn(nc, wire.ClientLimits)
+	defer other.Close()
+	other.Send(&pb.ClientFrame{KeepAlive: 1 << 62}, false)
+	for f := new(pb.ServerFrame); f.Renewal == nil; {
+		expect.Is(t, other.Receive(f), nil)
+	}
+	lease := expect.That(a.KeepAlive(c.ctx, &api.SessionRequest{Session: session.Secret})).OK(t)
+	expect.Equal(t, lease.Granted.AsDuration(), time.Minute)
+}

@@ -138,7 +138,7 @@ final class Call {
     int server = nextServer();
     attempts.add(new Attempt(server, Threads.start(() -> outcomes.add(servers.attempt(server, method, body)))));
     sent++;
-    // A server gives a renewal only to the session's newest KeepAlive there, so hasty repeats would each cost the last its answer.
+    // To ask a server that has the call already helps only if that attempt is stuck, so it is done less hastily.
     boolean willRepeat = sent >= servers.count();
     patience = willRepeat ? Math.max(patience, PATIENCE) : patience;
     nextAt = waits ? Clock.NEVER : now + patience;
