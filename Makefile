@@ -41,10 +41,14 @@ core-test:
 # by themselves, since each runs many cells with leases of 3 s in one process. Of the others the longest start first.
 # The hostile tenant goes alone, since it cannot tell a starved machine from a successful attack.
 # First comes sync, or the kernel may write gigabytes of compilers' output just as the replicas need the disk.
+#
+# Each page that the race detector maps afresh interrupts every core that the process is on, which is slow on a virtual machine.
+# So a public package has a quarter of the cores, and as many tests at once, and its detector keeps its pages.
+PUBLIC_ENV = GOMAXPROCS=$$(go run -C lab ./internal/packagelimit -threads) GORACE="$$GORACE clear_shadow_mmap_threshold=16777216"
 timed-test: GO_TEST += -skip '$(KNOWN_BUGS)'
 timed-test:
 	sync
-	$(GO_TEST) -p 3 $$(go list ./... | grep -vE '/(cmd|internal|clients)/')
+	$(PUBLIC_ENV) $(GO_TEST) -p 2 $$(go list ./... | grep -vE '/(cmd|internal|clients)/')
 	$(GO_TEST) -exec '$(SPREAD) 2' ./internal/server/replica & replica=$$!; \
 	$(GO_TEST) -p 4 $$(go list ./clients/... ./cmd/... ./internal/server/storage ./internal/test/... ./internal/... | grep -vE '/internal/core/|/server/replica$$'); \
 	others=$$?; wait $$replica && exit $$others

@@ -262,3 +262,19 @@ We take that for starvation of the one process that has all the clients, and did
 `TestAFullMasterRefusesTheExcessInTime` failed once in CI: its best second made 2,222 changes, and its last 589. It began as the lab's other packages did, and the load average then rose to over 100.
 Alone it passed five times of five, twice under the race detector, and its overloaded seconds made 1,288 to 2,343 with no trend. So we infer that its neighbours took the cores, and did not show it.
 The same comparison is now made in `make serving-test`, which has the machine to itself. Beside other tests it still demands that every call is made or refused within 5 s.
+
+## The public packages, all at once on a busy host
+
+CI failed at `fc794137` with 30 or more tests of the root package, `coord` and `election`: sessions expired, dials on loopback timed out, and masters resigned, for over two minutes.
+The three ran side by side, with some 75 cells. The packages that followed passed. That machine had taken about twice the usual time to get so far. **We could not repeat the failure,** alone or with a load average of 160.
+
+What a quiet 32-core machine did show is that half of their CPU was the kernel's, with up to 1.4 million interrupts a second. The race detector reads a page of its shadow before it writes it, so each fresh page is
+first the zero page and then a copy, and the copy makes every core that the process is on flush its TLB. It maps the shadow afresh for each allocation over 64 kB. We infer that on a busy host those flushes waited for virtual cores that were not running.
+
+| `coord`, one run each | CPU in the program; in the kernel, s | interrupts between cores |
+|---|---|---|
+| as it was, among the others | 47; 59 | not counted |
+| the detector clears up to 1 GiB in place | 42; 33 | 2.7 million |
+| eight threads, and so eight tests at once | 40; 27 | 2.1 million |
+
+The Makefile now does both, with a bound of 16 MiB, and runs two packages at a time: 16 cells at most. No test has changed. Against `dd304136` the root package and `election` take the same CPU, and `coord` half as much again, for its new tests.

@@ -1,4 +1,5 @@
-// Packagelimit prints how many of the lab's packages "make test" may test at once.
+// Packagelimit prints how many of the lab's packages "make test" may test at once,
+// or with -threads how many cores each of the public packages gets.
 //
 // Go would test one for each core. But several of them run cells under load, and need two cores each:
 // with less, their servers and clients are starved for longer than the promises allow for.
@@ -6,10 +7,17 @@
 package main
 
 import (
+	"flag"
 	"fmt"
 	"runtime"
 )
 
 func main() {
-	fmt.Println(max(1, runtime.GOMAXPROCS(0)/2))
+	threads := flag.Bool("threads", false, "print the cores for one public package")
+	flag.Parse()
+	if cores := runtime.GOMAXPROCS(0); *threads {
+		fmt.Println(max(2, cores/4))
+	} else {
+		fmt.Println(max(1, cores/2))
+	}
 }
