@@ -54,6 +54,16 @@ The session keeps one number, the highest request that was trimmed. Three detail
 A session that goes on in three lanes keeps three. After a burst of 1,024 and a minute, `TestIdleSessionGivesBackTheMemoryOfItsPeak` finds just the memory from before it.
 
 **Cost.** One command for a session in 30 s at most, and only if it frees four lanes. A look-up for each change of a session with five or more. Eight bytes in each session.
-A change that a proxy keeps for 30 s, while later ones of its session pass and then stop, is told "unknown" though it had no effect.
+
+**We had accepted one more cost, and were wrong to.** A change that a proxy kept for 30 s, while later ones of its session passed and then stopped, was told "unknown". So was a retry after a failover that queued for as long.
+KeepAlives pass every backlog, so the master took the session for idle. An overloaded [`region`](runs/after-the-credit.md) had five calls fail with that error, and `TestChangeThatWaitsAtItsProxyGetsItsRealResult` gives it in both ways.
+
+| cure | |
+|---|---|
+| Wait longer, or not while the master is busy | A guess. One principal can queue at a proxy while the master is idle. |
+| The client says what it has in flight | It does nothing for clients of `1c4515cb`. |
+| **A proxy tells, with a session's KeepAlive, the lowest number that it holds or has lately refused** | chosen. The master treats that as it does a retry. The state's rule is as it was, so no change can be done twice. |
+
+A proxy of `1c4515cb` does not tell, so behind one the old cost remains.
 
 **On the real programs,** three replicas and the Python client of `1c4515cb` with 200 threads: the cell's session memory was 528 bytes, 7,392 after the burst, and 528 again 50 s later. A second burst had no error.

@@ -1069,13 +1069,17 @@ func (x *ListedProxy) GetState() ListedProxy_State {
 	return ListedProxy_EXPECTED
 }
 
-// KeepAlives holds two lists of one length.
+// KeepAlives holds two pairs of lists, each pair of one length.
 type KeepAlives struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sessions      []uint64               `protobuf:"fixed64,1,rep,packed,name=sessions,proto3" json:"sessions,omitempty"`
-	Stamps        []int64                `protobuf:"varint,2,rep,packed,name=stamps,proto3" json:"stamps,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Sessions []uint64               `protobuf:"fixed64,1,rep,packed,name=sessions,proto3" json:"sessions,omitempty"`
+	Stamps   []int64                `protobuf:"varint,2,rep,packed,name=stamps,proto3" json:"stamps,omitempty"`
+	// From a proxy: sessions that have changes unanswered there, and the lowest number among each one's.
+	// The master trims no lane whose loss would leave such a change's outcome unknown.
+	WaitingSessions []uint64 `protobuf:"fixed64,3,rep,packed,name=waiting_sessions,json=waitingSessions,proto3" json:"waiting_sessions,omitempty"`
+	WaitingRequests []uint64 `protobuf:"varint,4,rep,packed,name=waiting_requests,json=waitingRequests,proto3" json:"waiting_requests,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *KeepAlives) Reset() {
@@ -1118,6 +1122,20 @@ func (x *KeepAlives) GetSessions() []uint64 {
 func (x *KeepAlives) GetStamps() []int64 {
 	if x != nil {
 		return x.Stamps
+	}
+	return nil
+}
+
+func (x *KeepAlives) GetWaitingSessions() []uint64 {
+	if x != nil {
+		return x.WaitingSessions
+	}
+	return nil
+}
+
+func (x *KeepAlives) GetWaitingRequests() []uint64 {
+	if x != nil {
+		return x.WaitingRequests
 	}
 	return nil
 }
@@ -2064,11 +2082,13 @@ const file_link_proto_rawDesc = "" +
 	"\x05State\x12\f\n" +
 	"\bEXPECTED\x10\x00\x12\v\n" +
 	"\aSTOPPED\x10\x01\x12\v\n" +
-	"\aRETIRED\x10\x02\"@\n" +
+	"\aRETIRED\x10\x02\"\x96\x01\n" +
 	"\n" +
 	"KeepAlives\x12\x1a\n" +
 	"\bsessions\x18\x01 \x03(\x06R\bsessions\x12\x16\n" +
-	"\x06stamps\x18\x02 \x03(\x03R\x06stamps\"[\n" +
+	"\x06stamps\x18\x02 \x03(\x03R\x06stamps\x12)\n" +
+	"\x10waiting_sessions\x18\x03 \x03(\x06R\x0fwaitingSessions\x12)\n" +
+	"\x10waiting_requests\x18\x04 \x03(\x04R\x0fwaitingRequests\"[\n" +
 	"\x0fSessionLocation\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x14\n" +
 	"\x05stamp\x18\x02 \x01(\x03R\x05stamp\x12\x18\n" +

@@ -15,6 +15,12 @@ var trimMutants = []mutant{
 		always("trim-look")},
 	{"trim", "a retry does not start it again", catcher{"master", "TestLanesAreKeptWhileAnOldChangeIsBeingSent"},
 		edit("trim-firstRequest", " && use.firstRequest > last", "")},
+	{"trim", "a change that waits at a proxy does not put it off", catcher{"master", "TestChangeThatWaitsAtItsProxyGetsItsRealResult"},
+		skip("trim-noteWaiting")},
+	{"trim", "a proxy does not tell of the changes that it holds", catcher{"master", "TestChangeThatWaitsAtItsProxyGetsItsRealResult"},
+		skip("trim-reportWaiting")},
+	{"trim", "a proxy does not tell of the changes that it refuses", catcher{"relay", "TestKeepAlivesTellOfTheOldestChangeThatIsUnanswered"},
+		skip("trim-noteRefused")},
 	{"trim", "it reaches the log of a cell at version 7", catcher{"master", "TestNoLaneIsTrimmedWhileAReplicaMayBeOfTheLastRelease"},
 		never("trim-version")},
 }

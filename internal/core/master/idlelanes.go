@@ -4,6 +4,7 @@ package master
 //
 // No choice here can break P8: see state/trim.go. But a retry should get its real result. A client that is in touch
 // sends its retries at once, so time counts only while the session is being renewed, and any retry starts it again.
+// So does an old change that a proxy has yet to pass on, of which the KeepAlives tell (relay/waiting.go).
 
 import (
 	"math"
@@ -56,6 +57,21 @@ func (t *laneTrimmer) noteChange(now clock.Instant, sess *state.Session, c *pb.C
 	use := t.follow(now, sess)
 	use.lanes = max(use.lanes, c.Change.Lane+1)
 	use.firstRequest = min(use.firstRequest, c.Request)
+}
+
+// noteWaiting takes the changes that wait at a proxy, before the KeepAlives that told of them are renewed.
+func (a *admission) noteWaiting(ka *pb.KeepAlives) {
+	tokens, requests := ka.GetWaitingSessions(), ka.GetWaitingRequests()
+	if len(tokens) == 0 || len(tokens) != len(requests) {
+		return
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for i, token := range tokens {
+		if use := a.lanes.uses.Get(token); use != nil {
+			use.firstRequest = min(use.firstRequest, requests[i])
+		}
+	}
 }
 
 func (t *laneTrimmer) follow(now clock.Instant, sess *state.Session) *laneUse {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/core/relay"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/version"
@@ -94,6 +95,63 @@ func TestLanesAreKeptWhileAnOldChangeIsBeingSent(t *testing.T) {
 		b.idle(time.Minute, func() { b.repeat(call) })
 		if b.lanes() != pb.MaxLanes {
 			t.Errorf("with retries in lane %d it has %d lanes", call.Request.Change.Lane, b.lanes())
+		}
+	}
+}
+
+// A backloggedProxy passes on a session's KeepAlives, and none of its calls.
+type backloggedProxy struct {
+	*relay.Relay
+	b *burster
+}
+
+func newBackloggedProxy(b *burster) *backloggedProxy {
+	p := &backloggedProxy{b: b}
+	p.Relay = relay.New(p)
+	p.Connect(1, b.calls[1].Request.Open.Principal, b.replies[1].Opened.Secret)
+	b.living = nil
+	return p
+}
+
+func (p *backloggedProxy) ToClient(relay.ClientID, *pb.ServerFrame, bool) {}
+
+func (p *backloggedProxy) ToReplica(_ string, up *pb.Uplink) {
+	if up.KeepAlives != nil {
+		p.b.master.Receive(p.b.now, link, &pb.Uplink{Epoch: up.Epoch, ProxyId: 1, KeepAlives: up.KeepAlives})
+	}
+}
+
+func (p *backloggedProxy) keepAlive() {
+	p.FromReplica("master", &pb.Downlink{Report: &pb.Report{Status: &pb.ReplicaStatus{Epoch: p.b.master.Epoch()}}})
+	p.FromClient(p.b.now, 1, &pb.ClientFrame{KeepAlive: int64(p.b.now)})
+	p.Tick(p.b.now)
+}
+
+func TestChangeThatWaitsAtItsProxyGetsItsRealResult(t *testing.T) {
+	for _, wasDone := range []bool{false, true} {
+		b := newBurster(t, version.Cell.Newest)
+		call, revision := b.last, b.replies[b.last.Request.Id].Revision
+		if wasDone { // its reply was lost
+			b.failover()
+		} else { // a later one overtakes it
+			b.changes[b.token] = 7
+			call = b.calls[b.send(b.token, &pb.Request{Change: txn(writeOp("/f", nil))})]
+			b.unsent, b.open = nil, 0
+			b.doInLane(8, txn(writeOp("/f", nil)))
+			revision = b.state.Revision() + 1
+		}
+		proxy := newBackloggedProxy(b)
+		proxy.FromClient(b.now, 1, &pb.ClientFrame{Requests: []*pb.Request{call.Request}})
+		b.idle(2*time.Minute, proxy.keepAlive)
+		if reply := b.repeat(call); reply.Error != nil || reply.Revision < revision || wasDone && reply.Revision != revision {
+			t.Errorf("it was done before: %v; it got %v, want revision %d", wasDone, reply, revision)
+		}
+
+		proxy.FromReplica("master", &pb.Downlink{Epoch: b.master.Epoch(), Replies: []*pb.Replies{
+			{Clients: []uint64{1}, Ids: []uint64{call.Request.Id}, Reply: b.replies[call.Request.Id]},
+		}})
+		if b.idle(time.Minute, proxy.keepAlive); b.lanes() != 1 {
+			t.Errorf("a minute after its reply it has %d lanes", b.lanes())
 		}
 	}
 }

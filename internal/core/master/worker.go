@@ -248,6 +248,7 @@ func (w *worker) accept(a arrival, via *lease.Streak) {
 	if len(batch.Tokens) > 0 {
 		batch.Horizon = w.horizonAt(a.at) // mutant:C6-horizonAt
 	}
+	w.intake.admission.noteWaiting(a.KeepAlives) // mutant:trim-noteWaiting
 	w.shard.Add(batch)
 	for _, call := range a.others {
 		w.intake.calls.Push(linkCall{from: a.link, screenedCall: call})

@@ -61,17 +61,18 @@ type client struct {
 
 	// Other parts keep these here, to save a lookup for each frame.
 	cache                    clientCache
-	hasLeft, listedAsWaiting bool          // the clientLists'
-	isInBacklog              bool          // the admission's
-	awaitsLogin              bool          // the loginQueues'
-	scoutedAt                clock.Instant // the scouts'
-	patience                 patience      // likewise
-	timed                    timedFrame    // the fanoutWindow's
-	roundTrip                time.Duration // likewise: the least that the network takes
-	lane                     *lane         // likewise
-	givesReceipts            bool          // likewise
-	unsent                   unsent        // the uplink's
-	lastPingPeriod           clock.Instant // the busyDetector's
+	hasLeft, listedAsWaiting bool           // the clientLists'
+	isInBacklog              bool           // the admission's
+	awaitsLogin              bool           // the loginQueues'
+	scoutedAt                clock.Instant  // the scouts'
+	patience                 patience       // likewise
+	timed                    timedFrame     // the fanoutWindow's
+	roundTrip                time.Duration  // likewise: the least that the network takes
+	lane                     *lane          // likewise
+	givesReceipts            bool           // likewise
+	unsent                   unsent         // the uplink's
+	waiting                  waitingChanges // likewise
+	lastPingPeriod           clock.Instant  // the busyDetector's
 }
 
 // A call is a request that has not been answered.

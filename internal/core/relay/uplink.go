@@ -81,7 +81,7 @@ func (u *uplink) queueKeepAlive(c *client) {
 }
 
 // takeKeepAlives returns a batch for the untracked sessions, and one for the tracked.
-func (u *uplink) takeKeepAlives(proxyID uint64) (untracked, tracked *pb.Uplink) {
+func (u *uplink) takeKeepAlives(now clock.Instant, proxyID uint64) (untracked, tracked *pb.Uplink) {
 	for i, c := range u.keepAlives {
 		c.unsent.keepAlive = false
 		batch := &untracked
@@ -95,6 +95,7 @@ func (u *uplink) takeKeepAlives(proxyID uint64) (untracked, tracked *pb.Uplink) 
 		}
 		ka := (*batch).KeepAlives
 		ka.Sessions, ka.Stamps = append(ka.Sessions, c.token), append(ka.Stamps, c.stamp)
+		c.reportWaiting(now, ka) // mutant:trim-reportWaiting
 	}
 	clear(u.keepAlives)
 	u.keepAlives = u.keepAlives[:0]

@@ -140,6 +140,7 @@ func (r *Relay) startCall(c *client, request *pb.Request) {
 	r.stats.RequestBytes += uint64(size)
 	k, refusal, retryAfter := r.admission.admit(r.now, c, request, size, r.uplink.creditAt)
 	if refusal != nil {
+		c.waiting.noteRefused(request) // mutant:trim-noteRefused
 		r.refuse(c, r.replyFrame(request.Id, refusal), retryAfter)
 		return
 	}
@@ -147,6 +148,7 @@ func (r *Relay) startCall(c *client, request *pb.Request) {
 	r.lists.noteWaiting(c)
 	r.noteForgets(c, request.Forgets)
 	c.addCall(k)
+	c.waiting.noteHeld(request)
 	switch {
 	case request.Open != nil:
 		r.startLogin(c)
@@ -182,7 +184,7 @@ func (r *Relay) Flush() {
 }
 
 func (r *Relay) sendKeepAlives() {
-	untracked, tracked := r.uplink.takeKeepAlives(r.id)
+	untracked, tracked := r.uplink.takeKeepAlives(r.now, r.id)
 	if untracked != nil || tracked != nil {
 		r.busy.noteKeepAlivesSent(r.now)
 	}
@@ -194,6 +196,7 @@ func (r *Relay) sendKeepAlives() {
 func (r *Relay) sendCalls(batch *pb.Uplink, shed []callRef) {
 	for _, ref := range shed {
 		k := ref.client.findCall(ref.id)
+		ref.client.waiting.noteRefused(k.Request)
 		r.refuse(ref.client, r.endCall(ref.client, k, errOverloaded), r.now.Sub(k.queuedAt))
 	}
 	r.toMaster(batch)
