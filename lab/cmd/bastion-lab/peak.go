@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -21,11 +22,13 @@ func peakCommand() *cobra.Command {
 	var f peakFlags
 	cmd := &cobra.Command{
 		Use:   "peak",
-		Short: "Find the most 1 KiB writes a second, on skewed keys, with p99 under 100 ms",
+		Short: "Find the most 1 KiB writes, or uncached reads, a second, on skewed keys, with p99 under 100 ms",
 		Args:  cobra.NoArgs,
 		RunE:  func(cmd *cobra.Command, _ []string) error { return f.peak(cmd.Context()) },
 	}
 	f.register(cmd)
+	cmd.Flags().BoolVar(&f.search.Reads, "reads", false, "find the most linearizable reads that bypass the cache, in place of writes")
+	cmd.Flags().DurationVar(&f.search.Hold, "hold", 0, "report only a rate that has been kept up for this long")
 	return cmd
 }
 
@@ -50,14 +53,18 @@ func (f *peakFlags) peak(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	fmt.Printf("checked_ops   %d\nviolations    %d\np99_ms        %.1f\nwrites_per_s  %.0f\n", result.CheckedOps, result.Violations, result.P99Ms, result.WritesPerS)
+	rate := result.WritesPerS
+	if f.search.Reads {
+		rate = result.ReadsPerS
+	}
+	fmt.Printf("checked_ops   %d\nviolations    %d\np99_ms        %.1f\n%-13s %.0f\n", result.CheckedOps, result.Violations, result.P99Ms, f.search.Unit()+"_per_s", rate)
 	return finish(f.json, result, result.Violations > 0)
 }
 
 func findPeak(ctx context.Context, search peak.Search, cfg local.Config) (*peak.Result, error) {
 	cfg.Scale, cfg.Report = 1, func(string, ...any) {}
-	return search.Run(ctx, report, func(workload []byte) (*figures.Result, error) {
-		trial, cancel := context.WithTimeoutCause(ctx, search.Limit(), peak.ErrBacklog)
+	return search.Run(ctx, report, func(workload []byte, limit time.Duration) (*figures.Result, error) {
+		trial, cancel := context.WithTimeoutCause(ctx, limit, peak.ErrBacklog)
 		defer cancel()
 		cfg.Workload = workload
 		return local.Run(trial, cfg)

@@ -96,3 +96,21 @@ func TestPeakChecksItsTrials(t *testing.T) {
 		t.Errorf("exit status %d, want %d: %+v\n%s", status, wantStatus, r, log)
 	}
 }
+
+// Whether the rate passes is up to the machine. The reads must have been made and checked.
+func TestPeakOfReadsChecksItsAnswers(t *testing.T) {
+	t.Parallel()
+	for _, system := range []string{"bastion", "etcd"} {
+		file := filepath.Join(t.TempDir(), "peak.json")
+		log, status := lab(t, "peak", "--reads", "--system", system, "--from", "100", "--to", "100", "--trial", "1s", "--slack", "3m",
+			"--bastion", filepath.Join(bin, "bastion"), "--json", file)
+		var r peak.Result
+		text, _ := os.ReadFile(file) // if it is missing, it will not parse
+		if err := json.Unmarshal(text, &r); err != nil || len(r.Trials) != 1 || r.Trials[0].ReadsPerS == 0 || r.CheckedOps == 0 || r.Violations > 0 {
+			t.Fatalf("%s: exit status %d, %v, %+v\n%s", system, status, err, r, log)
+		}
+		if trial := r.Trials[0]; trial.Failure == "" && (status != 0 || r.ReadsPerS != trial.ReadsPerS || !strings.Contains(log, "reads_per_s")) {
+			t.Errorf("%s: exit status %d after a trial that passed: %+v\n%s", system, status, r, log)
+		}
+	}
+}

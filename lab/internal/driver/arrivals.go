@@ -137,6 +137,8 @@ func (sh *Shard) perform(a arrival) {
 			s.noteCached(name.path)
 		}
 		_, t.err = s.read(ctx, name)
+	case workload.Fetch:
+		_, t.err = s.fetch(ctx, name)
 	case workload.Write, workload.CAS, workload.Delete:
 		var change history.Change
 		change, t.err = s.alter(ctx, a.stream, a.item)

@@ -49,7 +49,7 @@ func (s *stream) target(path string) target {
 func (s *stream) workingItems() int { return min(s.WorkingSet, s.paths.count) }
 
 func (s *stream) cached() bool {
-	return isRead(s.Op)
+	return isRead(s.Op) && s.Op != workload.Fetch
 }
 
 // newGroups deals the slots of all groups to the shards, and returns this one's.

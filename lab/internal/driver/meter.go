@@ -65,7 +65,7 @@ func isChange(op workload.Op) bool {
 }
 
 func isRead(op workload.Op) bool {
-	return op == workload.Read || op == workload.List || op == workload.Leader
+	return op == workload.Read || op == workload.Fetch || op == workload.List || op == workload.Leader
 }
 
 // record notes that an operation has just ended.

@@ -16,7 +16,7 @@ const maxRate = 1e9
 var (
 	opFields = map[Op][]string{
 		Read: {"watch"}, List: {"watch"}, Leader: {"watch"},
-		Write: nil, CAS: nil, Delete: nil,
+		Fetch: nil, Write: nil, CAS: nil, Delete: nil,
 		Lock: {"shared", "hold"}, Check: {"stale"},
 	}
 	actionFields = map[Action][]string{

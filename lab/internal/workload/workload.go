@@ -87,6 +87,7 @@ type Op string
 // The operations.
 const (
 	Read   Op = "read"
+	Fetch  Op = "fetch"
 	Write  Op = "write"
 	CAS    Op = "cas"
 	Delete Op = "delete"
@@ -196,7 +197,7 @@ func (w *Workload) multiplyRates(by float64) {
 func (w *Workload) Items(s *Stream) int {
 	files, locks, group := w.Filesets[s.On], w.Locksets[s.On], w.Groups[s.On]
 	switch {
-	case files != nil && (s.Op == Read || s.Op == Write || s.Op == CAS || s.Op == Delete):
+	case files != nil && (s.Op == Read || s.Op == Fetch || s.Op == Write || s.Op == CAS || s.Op == Delete):
 		return files.Count
 	case locks != nil && (s.Op == Lock || s.Op == Check || s.Op == Leader):
 		return locks.Count
