@@ -19,6 +19,7 @@ import (
 	"github.com/tallowmere/bastion/internal/ops/devcell"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/test/expect"
+	"github.com/tallowmere/bastion/internal/test/testcell"
 	"github.com/tallowmere/bastion/internal/version"
 )
 
@@ -62,6 +63,7 @@ func TestJava(t *testing.T) {
 		"frozen leader": testFrozenJavaLeader,
 		"agent":         testJavaLeaderOutlastsItsAgent,
 		"lost servers":  testJavaLeaderOutlastsServers,
+		"several cells": testJavaAmongSeveralCells,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -125,6 +127,28 @@ func testJavaCalls(t *testing.T, java classPath) {
 	ctx, client := c.dialAsAdmin()
 	must(group.Join(ctx, client, "/mixed", "go:1"))
 	java.start(t, nil, "io.github.tallowmere.bastion.CellChecks", c.httpAddresses(), certs).wantExit(0)
+}
+
+// The old cell comes back at another address, where its restoration cannot halt it.
+func testJavaAmongSeveralCells(t *testing.T, java classPath) {
+	old, stranger := startCell(t), startCell(t)
+	backup, data := filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "data")
+	old.bastion("put", "/which", "restored").wantExit(0)
+	old.bastion("backup", backup).wantExit(0)
+	old.bastion("put", "/which", "old").wantExit(0)
+	status := query[struct{ Cell, Address string }](old, "status")
+	id, _, _ := strings.Cut(status.Address, "@")
+	old.dev.signal(syscall.SIGTERM)
+	old.dev.wantExit(0)
+
+	restored := site{t, loopback(old.port + 91)}
+	replica := []string{"--cell-name", "restored", "--name", "r1", "--members", "r1=" + loopback(old.port+90), "--data", data}
+	start(t, append([]string{"bastion", "restore", backup, "--replace", "--incarnation", "1"}, replica...)...).wantExit(0)
+	start(t, append([]string{"bastion", "serve", "--http", restored.addr}, replica...)...)
+	eventually(t, "the restoration is ready", func() bool { return restored.do("GET", "/readyz", "").status == 200 })
+	old.port = testcell.PortsFor(t).First
+	old.start("--replicas=1")
+	java.start(t, nil, "io.github.tallowmere.bastion.CensusChecks", id, status.Cell, old.httpAddresses(), restored.addr, stranger.httpAddresses()).wantExit(0)
 }
 
 // awaitLeading returns the sequencer of the example's n'th run as leader.

@@ -34,7 +34,11 @@ final class Keeper {
   }
 
   void start(boolean hasCredentials) throws InterruptedException {
-    session = open(Clock.after(timeout));
+    long deadline = Clock.after(timeout);
+    if (servers.count() > 1) {
+      new Census(servers, Census.TURN, deadline).chooseCell();
+    }
+    session = open(deadline);
     threads.add(Threads.start(this::keep));
     if (hasCredentials) {
       threads.add(Threads.start(this::reloadCredentials)); // apart, since a disk may hang

@@ -29,11 +29,14 @@ final class Servers {
   /** What an attempt came to. It has a reply or an error. */
   record Outcome(int server, Verdict verdict, Moment sent, String cellId, Json reply, BastionException error) {}
 
+  /** In place of a method, asks only which cell a server is of. */
+  static final String GREETING = "a greeting";
+
   private static final String NO_CELL = "0".repeat(16);
   private static final Set<Integer> REFUSALS = Set.of(400, 401, 403, 404, 405, 415, 421);
 
   private final List<String> bases = new ArrayList<>();
-  private final String named; // by the application, or null
+  final String named; // by the application, or null
   final boolean hasAgent; // which is then server 0
   final Http http;
 
@@ -86,11 +89,28 @@ final class Servers {
     }
   }
 
+  String address(int server) {
+    return bases.get(server);
+  }
+
   Outcome attempt(int server, String method, byte[] body) throws InterruptedException {
-    var request = HttpRequest.newBuilder(URI.create(bases.get(server) + "/bastion.v1.Bastion/" + method))
-        .header("Content-Type", "application/json")
-        .POST(HttpRequest.BodyPublishers.ofByteArray(body));
     String wanted = cellId == null ? named : cellId;
+    if (method.equals(GREETING)) {
+      return greet(server, wanted);
+    }
+    return send(server, wanted, request(server, method).header("Content-Type", "application/json").POST(HttpRequest.BodyPublishers.ofByteArray(body)));
+  }
+
+  /** Is answered by any server of a cell that has this name or id, or of any cell if it is null. It needs no master. */
+  Outcome greet(int server, String wanted) throws InterruptedException {
+    return send(server, wanted, request(server, "Open").GET()); // which opens nothing
+  }
+
+  private HttpRequest.Builder request(int server, String method) {
+    return HttpRequest.newBuilder(URI.create(bases.get(server) + "/bastion.v1.Bastion/" + method));
+  }
+
+  private Outcome send(int server, String wanted, HttpRequest.Builder request) throws InterruptedException {
     if (wanted != null) {
       request.header("Bastion-Cell", wanted);
     }
@@ -118,12 +138,16 @@ final class Servers {
     if (id != null && cellId != null && !id.equals(cellId)) { // a restored cell accepts its original's id
       return failure(server, Verdict.REFUSED, Kind.INVALID, "it is of cell " + id + ", and not of " + cellId + "; after a restore, connect again");
     }
+    boolean isGreeting = response.request().method().equals("GET");
+    if (isGreeting && id != null) {
+      return new Outcome(server, Verdict.ANSWERED, sent, id, null, null);
+    }
     // An earlier release gives no id, and might be of a restored cell. A request can be refused before it gets one.
-    boolean isOfCell = response.statusCode() == 200 || headers.firstValue("Bastion-Error").isPresent();
+    boolean isOfCell = response.statusCode() == (isGreeting ? 405 : 200) || headers.firstValue("Bastion-Error").isPresent();
     if (id == null && isOfCell) {
       return failure(server, Verdict.REFUSED, Kind.INVALID, "it does not say of which cell it is; upgrade it, or call through an agent");
     }
-    if (response.statusCode() == 200) {
+    if (response.statusCode() == 200 && !isGreeting) {
       return new Outcome(server, Verdict.ANSWERED, sent, id, Json.parse(body), null);
     }
     var error = body.startsWith("{") ? Json.parse(body) : new Json().with("message", body.strip());

@@ -18,6 +18,7 @@ import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -75,6 +76,20 @@ final class RuleChecks {
     server.start();
     var builder = Client.builder("127.0.0.1:" + server.getAddress().getPort());
     equal(fails(Kind.INVALID, builder::connect).getMessage().contains("upgrade"), true);
+  }
+
+  void testAddressesAreGreetedBeforeASessionIsOpened() throws Exception {
+    var methods = new ConcurrentSkipListSet<String>();
+    var server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    server.createContext("/", exchange -> {
+      methods.add(exchange.getRequestMethod());
+      exchange.sendResponseHeaders(405, -1); // with no id, as in an earlier release
+      exchange.close();
+    });
+    server.start();
+    String address = "127.0.0.1:" + server.getAddress().getPort();
+    equal(fails(Kind.INVALID, Client.builder(address + "," + address)::connect).getMessage().contains("upgrade"), true);
+    equal(methods, Set.of("GET"));
   }
 
   void testSlowRenewalIsNotOvertakenAtItsOwnServer() throws Exception {
