@@ -7,6 +7,8 @@ package guard
 import (
 	"cmp"
 	"errors"
+	"os"
+	"os/exec"
 	"syscall"
 	"time"
 
@@ -61,9 +63,12 @@ func (t *tree) setGroup(g group) { t.group = cmp.Or(g, t.group) }
 // lingers reports whether the group has orphans, which are not our children.
 func (t *tree) lingers() (lingers bool, evicted []int) { return !t.group.empty(), nil }
 
-func newCgroup() cgroup      { return noCgroup }
-func (cgroup) add(int) error { return errors.ErrUnsupported }
-func (cgroup) remove()       {}
+func newCgroup() cgroup       { return noCgroup }
+func (cgroup) join(int) error { return errors.ErrUnsupported }
+func (cgroup) open() *os.File { return nil }
+func (cgroup) remove()        {}
+
+func startInCgroup(*exec.Cmd, int) bool { return false }
 
 func newJobMark() mark { return noMark }
 func (mark) put(int)   {}
