@@ -1,11 +1,16 @@
 package relay
 
 import (
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/tallowmere/bastion/internal/budget"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
 const answerOverhead = 384 // for each answer, and a quarter of that for each entry of a listing
+
+// sightings is about how many answers to uncached reads are remembered, to find those that recur.
+const sightings = 8 << 10
 
 // A contentCache keeps the last answer for each name, so that its bytes cross from the
 // master once. It answers nothing by itself, and needs no invalidation. Every read goes
@@ -19,6 +24,8 @@ type contentCache struct {
 	// When young is half the cache, it becomes old. What is used moves up again.
 	young, old map[string]*content
 	bytes      int // of young
+
+	sighted []uint32 // hashes of a name and its version; a collision only keeps an answer sooner or later
 }
 
 // A content is what a contentCache has of one name.
@@ -64,13 +71,30 @@ func (s *contentCache) add(name string, c *content) {
 	s.bytes += c.size
 }
 
-// put keeps the answer to a read, unless its client did not think it worth caching.
+// noteSighting reports whether this version of the name has lately been noted before.
+func (s *contentCache) noteSighting(name string, version uint64) (recurs bool) {
+	const odd = 0x9e3779b97f4a7c15
+	if s.sighted == nil {
+		s.sighted = make([]uint32, sightings)
+	}
+	hash := xxhash.Sum64String(name) + version*odd
+	slot, rest := &s.sighted[hash%sightings], uint32(hash>>32)
+	recurs = *slot == rest
+	*slot = rest
+	return recurs
+}
+
+// put keeps the answer to a read. If its client did not think it worth caching, it must have crossed
+// before. So neither a scan nor the read before each swap takes the room of what a fleet reads.
 func (s *contentCache) put(r *pb.Read, a *pb.Answer) {
-	if !isWholeRead(r) || r.Interest == 0 || a.Version == 0 {
+	if !isWholeRead(r) || a.Version == 0 {
 		return
 	}
 	if a.Listing.GetSince() != 0 { // mutant:changes-put
 		return // what it holds depends on what its caller had
+	}
+	if r.Interest == 0 && !s.noteSighting(r.Name, a.Version) {
+		return
 	}
 	c := s.find(r.Name)
 	if c == nil {

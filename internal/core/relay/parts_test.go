@@ -63,6 +63,17 @@ func TestTheContentCacheKeepsWhatIsInUse(t *testing.T) {
 	}
 }
 
+func TestAnUncachedAnswerIsKeptOnlyOnceItRecurs(t *testing.T) {
+	var cache contentCache
+	read := &pb.Read{Name: "/f"}
+	for _, step := range []struct{ crosses, kept uint64 }{{1, 0}, {2, 0}, {2, 2}, {3, 2}, {3, 3}, {1, 3}, {1, 3}} {
+		cache.put(read, &pb.Answer{Version: step.crosses})
+		if got := cache.get(read).GetVersion(); got != step.kept {
+			t.Fatalf("after version %d it has %d, want %d", step.crosses, got, step.kept)
+		}
+	}
+}
+
 func TestStatusQueriesShareAProbeAndTimeOut(t *testing.T) {
 	var queries statusQueries
 	cell := newCellView()
