@@ -1,8 +1,10 @@
 package gateway_test
 
 import (
+	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -38,6 +40,35 @@ func TestListGivesChangesAndOldPages(t *testing.T) {
 	check(&api.ListRequest{After: "a", AtVersion: first}, first, 0, "b-")
 	c.fails(errOf(g.List(ctx, &api.ListRequest{Path: "/d", After: "a", Since: first})), connect.CodeInvalidArgument, pb.Code_INVALID)
 	c.fails(errOf(g.List(ctx, &api.ListRequest{Path: "/d", AtVersion: first})), connect.CodeInvalidArgument, pb.Code_INVALID)
+}
+
+// The first page comes from the master twice, and then from the proxy's copy, until the directory changes.
+func TestALongListingIsWholeHoweverOftenItIsRead(t *testing.T) {
+	c := startCell(t, 1, replica.Config{})
+	g, ctx := c.gateways[0], c.ctx
+	var want []string
+	for i := range 1200 {
+		want = append(want, fmt.Sprintf("%0250d", i))
+	}
+	for batch := range slices.Chunk(want, 100) {
+		var ops []*pb.Op
+		for _, name := range batch {
+			ops = append(ops, &pb.Op{Kind: pb.Op_MKDIR, Path: "/d/" + name, Parents: true})
+		}
+		must(g.Commit(ctx, &api.CommitRequest{Ops: ops}))
+	}
+	for round := range 6 {
+		if round == 4 {
+			must(g.Delete(ctx, &api.DeleteRequest{Path: "/d/" + want[0]}))
+			want = want[1:]
+		}
+		first := must(g.List(ctx, &api.ListRequest{Path: "/d"}))
+		last := first.Entries[len(first.Entries)-1].Name
+		rest := must(g.List(ctx, &api.ListRequest{Path: "/d", After: last, AtVersion: first.Version}))
+		equal(c, [3]bool{first.More, rest.More, rest.Version == first.Version}, [3]bool{true, false, true})
+		isDir := func(e *pb.DirEntry, name string) bool { return e.Name == name && e.Dir && !e.Ephemeral }
+		equal(c, slices.EqualFunc(append(first.Entries, rest.Entries...), want, isDir), true)
+	}
 }
 
 func TestFilesNeedNoSession(t *testing.T) {

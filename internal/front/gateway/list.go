@@ -25,11 +25,35 @@ func (s service) List(ctx context.Context, r *api.ListRequest) (*api.Listing, er
 			return changes, err
 		}
 	}
-	a, err := s.read(ctx, r.Path, &pb.Read{Name: name.Listing(r.Path), After: r.After, AtVersion: r.AtVersion})
+	// A packed page costs the master and the proxy a fraction of a plain one, but only a plain one can be of an earlier version.
+	a, err := s.read(ctx, r.Path, &pb.Read{Name: name.Listing(r.Path), After: r.After, AtVersion: r.AtVersion, Packed: r.After == ""})
 	if a.GetNotDir() {
 		return nil, pb.Errorf(pb.Code_NOT_DIR, "%s is not a directory", r.Path)
 	}
-	return &api.Listing{Version: a.GetVersion(), Entries: a.GetEntries(), More: a.GetMore()}, err
+	result := &api.Listing{Version: a.GetVersion(), Entries: a.GetEntries(), More: a.GetMore()}
+	if packed := a.GetListing(); packed != nil {
+		result.Entries, err = unpack(packed.Page)
+	}
+	return result, err
+}
+
+// unpack makes a page's entries with three allocations in all.
+func unpack(page []byte) ([]*pb.DirEntry, error) {
+	children, ok := listing.Parse(page)
+	if !ok {
+		return nil, pb.ErrAltered
+	}
+	count := 0
+	for range children.All() {
+		count++
+	}
+	entries, memory := make([]*pb.DirEntry, 0, count), make([]pb.DirEntry, count)
+	for child := range children.All() {
+		e := &memory[len(entries)]
+		e.Name, e.Dir, e.Ephemeral = child.Name, child.Dir, child.Ephemeral
+		entries = append(entries, e)
+	}
+	return entries, nil
 }
 
 // listChanges returns nil if the master cannot give them.
