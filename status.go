@@ -34,6 +34,7 @@ type Status struct {
 	// Succession says when and why the master took over from another. It is empty for a cell's first.
 	Succession string
 	Tolerance  *Tolerance // nil unless a master has given it
+	Headroom   *Headroom  // nil unless a master has given it; release 0.7 neither gives it nor passes it on
 }
 
 // A Tolerance is what a cell's voters can take, as it was founded.
@@ -146,6 +147,7 @@ func fetchStatus(ctx context.Context, conn *wire.Conn, welcome *pb.Welcome) (Sta
 	s := f.Replies[0].Status
 	status := Status{Cell: welcome.Cell, Master: s.Master, Epoch: s.Epoch, Sessions: s.Sessions, Spare: int(s.Spare), Version: int(s.Version), Refusals: s.Refusals}
 	status.Succession = s.Succession
+	status.Headroom = headroomOf(s.Headroom)
 	if t := s.Tolerance; t != nil {
 		status.Tolerance = &Tolerance{BadDisks: int(t.BadDisks), SilentVoters: int(t.SilentVoters)}
 	}

@@ -193,6 +193,20 @@ groups:
         annotations:
           summary: "{{ $labels.job }} is at its {{ $labels.resource }} cap, where it refuses to grow."
 
+      - alert: BastionTenantLarge
+        expr: max by (job, resource) (bastion_tenant_share) > 0.4
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "One principal has over 40% of the {{ $labels.resource }} of {{ $labels.job }}. 'bastion status' names it."
+
+      - alert: BastionMasterBusy
+        expr: max by (job) (rate(bastion_busy_seconds_total[5m]) and on (job, instance) bastion_replica_is_master == 1) > 0.85
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The master of {{ $labels.job }} has little time to spare. 'bastion top' shows who asks most."
+
       - alert: BastionDiskTooSmall
         expr: bastion_footprint_bytes{resource="disk"} > ignoring (resource) bastion_replica_disk_capacity_bytes / 4
         for: 5m

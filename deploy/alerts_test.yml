@@ -390,3 +390,29 @@ tests:
             exp_annotations: {summary: "Replica r2 is unreachable or has not caught up."}
           - exp_labels: {job: masterless, replica: r5, severity: ticket}
             exp_annotations: {summary: "Replica r5 is unreachable or has not caught up."}
+
+  - interval: 1m # the master changes, and with it the series
+    input_series:
+      - {series: 'bastion_tenant_share{job="c", instance="a", rank="1", resource="disk"}', values: 0.1x20 0.5x9 stale}
+      - {series: 'bastion_tenant_share{job="c", instance="b", rank="1", resource="disk", principal="alice"}', values: _x31 0.5x29}
+    alert_rule_test:
+      - {alertname: BastionTenantLarge, eval_time: 20m}
+      - alertname: BastionTenantLarge
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {job: c, resource: disk, severity: ticket}
+            exp_annotations: {summary: "One principal has over 40% of the disk of c. 'bastion status' names it."}
+
+  - interval: 1m # a follower is busy throughout
+    input_series:
+      - {series: 'bastion_replica_is_master{job="c", instance="a"}', values: 1x60}
+      - {series: 'bastion_replica_is_master{job="c", instance="b"}', values: 0x60}
+      - {series: 'bastion_busy_seconds_total{job="c", instance="a", part="planner"}', values: 0+20x20 457+57x39}
+      - {series: 'bastion_busy_seconds_total{job="c", instance="b", part="coordinator"}', values: 0+57x60}
+    alert_rule_test:
+      - {alertname: BastionMasterBusy, eval_time: 20m}
+      - alertname: BastionMasterBusy
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {job: c, severity: ticket}
+            exp_annotations: {summary: "The master of c has little time to spare. 'bastion top' shows who asks most."}

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -70,26 +72,53 @@ type usageResult struct {
 }
 
 func (g *globals) quotaShow() *cobra.Command {
-	return &cobra.Command{
-		Use:     "show [PRINCIPAL]",
-		Short:   "Show what a principal uses and may use; with no name, all with a quota, or else yourself",
-		Example: `  bastion quota show --json indexer | jq '.principals[0].bytes'`,
-		Args:    argCount(0, 1),
-		RunE: func(_ *cobra.Command, args []string) error {
-			all, err := once(g.conn, func(ctx context.Context, c *bastion.Client) ([]bastion.Usage, error) {
+	cmd := &cobra.Command{
+		Use:   "show [PRINCIPAL | --all]",
+		Short: "Show what a principal uses and may use; with no name, all with a quota, or else yourself",
+		Example: `  bastion quota show --json indexer | jq '.principals[0].bytes'
+  bastion quota show --all | head`,
+		Args: argCount(0, 1),
+	}
+	wantsAll := cmd.Flags().Bool("all", false, "every principal that has a file, a session or a quota, the most bytes first; for administrators")
+	cmd.RunE = func(_ *cobra.Command, args []string) (err error) {
+		var all []bastion.Usage
+		switch {
+		case *wantsAll && len(args) > 0:
+			err = errors.New("give a principal or --all, not both")
+		case *wantsAll:
+			all, err = g.conn.allUsage()
+		default:
+			all, err = once(g.conn, func(ctx context.Context, c *bastion.Client) ([]bastion.Usage, error) {
 				return c.Usage(ctx, append(args, "")[0])
 			})
-			if err != nil {
-				return err
-			}
-			results, rows := []usageResult{}, []string{"PRINCIPAL\tBYTES\tFILES\tSESSIONS\tINTERESTS\tWRITES/S"}
-			for _, u := range all {
-				q := u.Quota
-				r := usageResult{u.Principal, quotaUse{u.Bytes, q.Bytes}, quotaUse{u.Files, q.Files}, quotaUse{u.Sessions, q.Sessions}, quotaUse{u.Interests, q.Interests}, q.Writes}
-				results = append(results, r)
-				rows = append(rows, fmt.Sprintf("%s\t%v\t%v\t%v\t%v\t%s", r.Principal, r.Bytes, r.Files, r.Sessions, r.Interests, limitText(r.Writes)))
-			}
-			return g.out.print(map[string]any{"principals": results}, table(rows...))
-		},
+		}
+		if err != nil {
+			return err
+		}
+		return g.out.printUsage(all)
 	}
+	return cmd
 }
+
+func (conn *connector) allUsage() ([]bastion.Usage, error) {
+	diagClient, err := conn.diagClient()
+	if err != nil {
+		return nil, err
+	}
+	defer diagClient.Close()
+	return diagClient.Accounts(context.Background(), conn.timeout)
+}
+
+func (out *printer) printUsage(all []bastion.Usage) error {
+	results, rows := []usageResult{}, []string{"PRINCIPAL\tBYTES\tFILES\tSESSIONS\tINTERESTS\tWRITES/S"}
+	for _, u := range all {
+		q := u.Quota
+		r := usageResult{u.Principal, quotaUse{u.Bytes, q.Bytes}, quotaUse{u.Files, q.Files}, quotaUse{u.Sessions, q.Sessions}, quotaUse{u.Interests, q.Interests}, q.Writes}
+		results = append(results, r)
+		rows = append(rows, fmt.Sprintf("%s\t%v\t%v\t%v\t%v\t%s", principalText(r.Principal), r.Bytes, r.Files, r.Sessions, r.Interests, limitText(r.Writes)))
+	}
+	return out.print(map[string]any{"principals": results}, table(rows...))
+}
+
+// principalText names the owner of the root, and of whatever is older than principals.
+func principalText(name string) string { return cmp.Or(name, "(the cell)") }

@@ -34,6 +34,7 @@ type cellStatus struct {
 	Zones          []zoneStatus  `json:"zones,omitempty"`
 	MissingProxies []proxyStatus `json:"missing_proxies,omitempty"`
 	Tolerance      *tolerance    `json:"tolerance,omitempty"`
+	Headroom       *headroom     `json:"headroom,omitempty"`
 }
 
 type tolerance struct {
@@ -70,7 +71,7 @@ type replicaStatus struct {
 }
 
 func cellStatusOf(s bastion.Status) cellStatus {
-	out := cellStatus{s.Cell, s.CellID, s.Master, s.Epoch, s.Sessions, []replicaStatus{}, []proxyStatus{}, s.Spare, s.Version, s.Refusals, s.Succession, addressOf(s), nil, nil, (*tolerance)(s.Tolerance)}
+	out := cellStatus{s.Cell, s.CellID, s.Master, s.Epoch, s.Sessions, []replicaStatus{}, []proxyStatus{}, s.Spare, s.Version, s.Refusals, s.Succession, addressOf(s), nil, nil, (*tolerance)(s.Tolerance), headroomOf(s.Headroom)}
 	for _, r := range s.Replicas {
 		out.Replicas = append(out.Replicas, replicaStatus{r.Name, r.Addr, r.State, r.Applied, r.Detail, r.Zone, r.Release, r.OldestVersion, r.NewestVersion})
 	}
@@ -118,7 +119,7 @@ func (s cellStatus) String() string {
 	for _, r := range s.Replicas {
 		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%d\t%s\t%s", r.Name, r.Addr, r.State, r.Applied, r.supports(), r.Detail))
 	}
-	return summary + "\n\n" + table(rows...) + s.versionLine() + proxyTable(slices.Concat(s.Proxies, s.MissingProxies)) + s.zoneTable() + s.refusalLines()
+	return summary + "\n\n" + table(rows...) + s.versionLine() + proxyTable(slices.Concat(s.Proxies, s.MissingProxies)) + s.zoneTable() + s.Headroom.text() + s.refusalLines()
 }
 
 func (s cellStatus) zoneTable() string {

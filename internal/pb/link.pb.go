@@ -682,10 +682,11 @@ type Report struct {
 	// The master that it is, or is in touch with, if any. A replica that names one answers pings and grants tunnels.
 	Master string `protobuf:"bytes,40,opt,name=master,proto3" json:"master,omitempty"`
 	// It is master, and for a second has taken no calls, or sent no answers, whichever proxy they are for.
-	Backlogged    bool     `protobuf:"varint,70,opt,name=backlogged,proto3" json:"backlogged,omitempty"`
-	AwaitsVouch   bool     `protobuf:"varint,80,opt,name=awaits_vouch,json=awaitsVouch,proto3" json:"awaits_vouch,omitempty"` // its status asks for 'bastion vouch'
-	History       *History `protobuf:"bytes,90,opt,name=history,proto3" json:"history,omitempty"`                             // while it is master
-	SentAt        int64    `protobuf:"varint,91,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`                // on the replica's clock
+	Backlogged    bool      `protobuf:"varint,70,opt,name=backlogged,proto3" json:"backlogged,omitempty"`
+	AwaitsVouch   bool      `protobuf:"varint,80,opt,name=awaits_vouch,json=awaitsVouch,proto3" json:"awaits_vouch,omitempty"` // its status asks for 'bastion vouch'
+	History       *History  `protobuf:"bytes,90,opt,name=history,proto3" json:"history,omitempty"`                             // while it is master
+	SentAt        int64     `protobuf:"varint,91,opt,name=sent_at,json=sentAt,proto3" json:"sent_at,omitempty"`                // on the replica's clock
+	Headroom      *Headroom `protobuf:"bytes,75,opt,name=headroom,proto3" json:"headroom,omitempty"`                           // from a master, for a second after each probe
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -795,6 +796,13 @@ func (x *Report) GetSentAt() int64 {
 		return x.SentAt
 	}
 	return 0
+}
+
+func (x *Report) GetHeadroom() *Headroom {
+	if x != nil {
+		return x.Headroom
+	}
+	return nil
 }
 
 // A History says which revisions a cell has issued: see internal/core/state/history.go.
@@ -2045,7 +2053,7 @@ const file_link_proto_rawDesc = "" +
 	"\tThrottled\x12\x1e\n" +
 	"\n" +
 	"principals\x18\x01 \x03(\tR\n" +
-	"principals\"\x92\x03\n" +
+	"principals\"\xc4\x03\n" +
 	"\x06Report\x121\n" +
 	"\x06status\x18\x01 \x01(\v2\x19.bastion.v1.ReplicaStatusR\x06status\x12/\n" +
 	"\breplicas\x18\x02 \x03(\v2\x13.bastion.v1.AddressR\breplicas\x12\x14\n" +
@@ -2061,7 +2069,8 @@ const file_link_proto_rawDesc = "" +
 	"backlogged\x12!\n" +
 	"\fawaits_vouch\x18P \x01(\bR\vawaitsVouch\x12-\n" +
 	"\ahistory\x18Z \x01(\v2\x13.bastion.v1.HistoryR\ahistory\x12\x17\n" +
-	"\asent_at\x18[ \x01(\x03R\x06sentAt\"9\n" +
+	"\asent_at\x18[ \x01(\x03R\x06sentAt\x120\n" +
+	"\bheadroom\x18K \x01(\v2\x14.bastion.v1.HeadroomR\bheadroom\"9\n" +
 	"\aHistory\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x12\n" +
 	"\x04gaps\x18\x02 \x03(\x04R\x04gaps\"m\n" +
@@ -2199,18 +2208,19 @@ var file_link_proto_goTypes = []any{
 	(*Horizon)(nil),         // 26: bastion.v1.Horizon
 	(*ReplicaStatus)(nil),   // 27: bastion.v1.ReplicaStatus
 	(*Address)(nil),         // 28: bastion.v1.Address
-	(*Renewal)(nil),         // 29: bastion.v1.Renewal
-	(*Invalidation)(nil),    // 30: bastion.v1.Invalidation
-	(*Ack)(nil),             // 31: bastion.v1.Ack
-	(*Request)(nil),         // 32: bastion.v1.Request
-	(*Reply)(nil),           // 33: bastion.v1.Reply
-	(*HistoryQuery)(nil),    // 34: bastion.v1.HistoryQuery
-	(*Principal)(nil),       // 35: bastion.v1.Principal
-	(*Act)(nil),             // 36: bastion.v1.Act
-	(*HistoryPosition)(nil), // 37: bastion.v1.HistoryPosition
-	(*HistoryBlock)(nil),    // 38: bastion.v1.HistoryBlock
-	(*Error)(nil),           // 39: bastion.v1.Error
-	(*HistoryPage)(nil),     // 40: bastion.v1.HistoryPage
+	(*Headroom)(nil),        // 29: bastion.v1.Headroom
+	(*Renewal)(nil),         // 30: bastion.v1.Renewal
+	(*Invalidation)(nil),    // 31: bastion.v1.Invalidation
+	(*Ack)(nil),             // 32: bastion.v1.Ack
+	(*Request)(nil),         // 33: bastion.v1.Request
+	(*Reply)(nil),           // 34: bastion.v1.Reply
+	(*HistoryQuery)(nil),    // 35: bastion.v1.HistoryQuery
+	(*Principal)(nil),       // 36: bastion.v1.Principal
+	(*Act)(nil),             // 37: bastion.v1.Act
+	(*HistoryPosition)(nil), // 38: bastion.v1.HistoryPosition
+	(*HistoryBlock)(nil),    // 39: bastion.v1.HistoryBlock
+	(*Error)(nil),           // 40: bastion.v1.Error
+	(*HistoryPage)(nil),     // 41: bastion.v1.HistoryPage
 }
 var file_link_proto_depIdxs = []int32{
 	11, // 0: bastion.v1.Uplink.keep_alives:type_name -> bastion.v1.KeepAlives
@@ -2233,32 +2243,33 @@ var file_link_proto_depIdxs = []int32{
 	28, // 17: bastion.v1.Report.replicas:type_name -> bastion.v1.Address
 	7,  // 18: bastion.v1.Report.proxy_list:type_name -> bastion.v1.ProxyList
 	6,  // 19: bastion.v1.Report.history:type_name -> bastion.v1.History
-	24, // 20: bastion.v1.ProxyList.proxies:type_name -> bastion.v1.ProxyStatus
-	8,  // 21: bastion.v1.ProxyList.absent:type_name -> bastion.v1.Inventory
-	9,  // 22: bastion.v1.Inventory.zones:type_name -> bastion.v1.MemberZone
-	10, // 23: bastion.v1.Inventory.proxies:type_name -> bastion.v1.ListedProxy
-	0,  // 24: bastion.v1.ListedProxy.state:type_name -> bastion.v1.ListedProxy.State
-	29, // 25: bastion.v1.SessionRenewal.renewal:type_name -> bastion.v1.Renewal
-	14, // 26: bastion.v1.SessionRenewal.interests:type_name -> bastion.v1.InterestKeys
-	30, // 27: bastion.v1.Fanout.invalidation:type_name -> bastion.v1.Invalidation
-	16, // 28: bastion.v1.Fanout.wide:type_name -> bastion.v1.Wide
-	31, // 29: bastion.v1.Acks.ack:type_name -> bastion.v1.Ack
-	32, // 30: bastion.v1.Call.request:type_name -> bastion.v1.Request
-	33, // 31: bastion.v1.Replies.reply:type_name -> bastion.v1.Reply
-	34, // 32: bastion.v1.HistoryCall.query:type_name -> bastion.v1.HistoryQuery
-	35, // 33: bastion.v1.HistoryCall.principal:type_name -> bastion.v1.Principal
-	36, // 34: bastion.v1.HistoryCall.act:type_name -> bastion.v1.Act
-	37, // 35: bastion.v1.HistoryCall.settle:type_name -> bastion.v1.HistoryPosition
-	38, // 36: bastion.v1.HistoryCall.copy:type_name -> bastion.v1.HistoryBlock
-	39, // 37: bastion.v1.HistoryReply.error:type_name -> bastion.v1.Error
-	40, // 38: bastion.v1.HistoryReply.page:type_name -> bastion.v1.HistoryPage
-	38, // 39: bastion.v1.HistoryReply.copied:type_name -> bastion.v1.HistoryBlock
-	37, // 40: bastion.v1.HistoryReply.end:type_name -> bastion.v1.HistoryPosition
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	29, // 20: bastion.v1.Report.headroom:type_name -> bastion.v1.Headroom
+	24, // 21: bastion.v1.ProxyList.proxies:type_name -> bastion.v1.ProxyStatus
+	8,  // 22: bastion.v1.ProxyList.absent:type_name -> bastion.v1.Inventory
+	9,  // 23: bastion.v1.Inventory.zones:type_name -> bastion.v1.MemberZone
+	10, // 24: bastion.v1.Inventory.proxies:type_name -> bastion.v1.ListedProxy
+	0,  // 25: bastion.v1.ListedProxy.state:type_name -> bastion.v1.ListedProxy.State
+	30, // 26: bastion.v1.SessionRenewal.renewal:type_name -> bastion.v1.Renewal
+	14, // 27: bastion.v1.SessionRenewal.interests:type_name -> bastion.v1.InterestKeys
+	31, // 28: bastion.v1.Fanout.invalidation:type_name -> bastion.v1.Invalidation
+	16, // 29: bastion.v1.Fanout.wide:type_name -> bastion.v1.Wide
+	32, // 30: bastion.v1.Acks.ack:type_name -> bastion.v1.Ack
+	33, // 31: bastion.v1.Call.request:type_name -> bastion.v1.Request
+	34, // 32: bastion.v1.Replies.reply:type_name -> bastion.v1.Reply
+	35, // 33: bastion.v1.HistoryCall.query:type_name -> bastion.v1.HistoryQuery
+	36, // 34: bastion.v1.HistoryCall.principal:type_name -> bastion.v1.Principal
+	37, // 35: bastion.v1.HistoryCall.act:type_name -> bastion.v1.Act
+	38, // 36: bastion.v1.HistoryCall.settle:type_name -> bastion.v1.HistoryPosition
+	39, // 37: bastion.v1.HistoryCall.copy:type_name -> bastion.v1.HistoryBlock
+	40, // 38: bastion.v1.HistoryReply.error:type_name -> bastion.v1.Error
+	41, // 39: bastion.v1.HistoryReply.page:type_name -> bastion.v1.HistoryPage
+	39, // 40: bastion.v1.HistoryReply.copied:type_name -> bastion.v1.HistoryBlock
+	38, // 41: bastion.v1.HistoryReply.end:type_name -> bastion.v1.HistoryPosition
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_link_proto_init() }

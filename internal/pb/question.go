@@ -1,7 +1,7 @@
 package pb
 
 func (q *Question) validate() *Error {
-	if !exactlyOne(q.Lock != "", q.Session != 0, q.Sessions != nil, q.SlowWrites, q.Busiest, q.Stats) {
+	if !exactlyOne(q.Lock != "", q.Session != 0, q.Sessions != nil, q.SlowWrites, q.Busiest, q.Stats, q.Accounts != nil) {
 		return Errorf(Code_INVALID, "a question must ask exactly one thing")
 	}
 	if q.Lock != "" {

@@ -33,6 +33,7 @@ type Question struct {
 	SlowWrites    bool                   `protobuf:"varint,4,opt,name=slow_writes,json=holdups,proto3" json:"slow_writes,omitempty"`
 	Busiest       bool                   `protobuf:"varint,5,opt,name=busiest,proto3" json:"busiest,omitempty"`
 	Stats         bool                   `protobuf:"varint,6,opt,name=stats,json=pulse,proto3" json:"stats,omitempty"`
+	Accounts      *AccountCursor         `protobuf:"bytes,7,opt,name=accounts,proto3" json:"accounts,omitempty"` // release 0.7 refuses it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -109,6 +110,13 @@ func (x *Question) GetStats() bool {
 	return false
 }
 
+func (x *Question) GetAccounts() *AccountCursor {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
+}
+
 // Diagnostics answers a Question, and sets the field of the same name.
 type Diagnostics struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -118,6 +126,7 @@ type Diagnostics struct {
 	SlowWrites    *SlowWrites            `protobuf:"bytes,4,opt,name=slow_writes,json=holdups,proto3" json:"slow_writes,omitempty"`
 	Busiest       *Busiest               `protobuf:"bytes,5,opt,name=busiest,proto3" json:"busiest,omitempty"`
 	Stats         *CellStats             `protobuf:"bytes,6,opt,name=stats,json=pulse,proto3" json:"stats,omitempty"`
+	Accounts      *AccountPage           `protobuf:"bytes,7,opt,name=accounts,proto3" json:"accounts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -190,6 +199,13 @@ func (x *Diagnostics) GetBusiest() *Busiest {
 func (x *Diagnostics) GetStats() *CellStats {
 	if x != nil {
 		return x.Stats
+	}
+	return nil
+}
+
+func (x *Diagnostics) GetAccounts() *AccountPage {
+	if x != nil {
+		return x.Accounts
 	}
 	return nil
 }
@@ -681,6 +697,180 @@ func (x *SessionList) GetMore() bool {
 	return false
 }
 
+// An AccountCursor is a place in one master's list of principals.
+type AccountCursor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"` // 0 at the start
+	Slot          uint32                 `protobuf:"varint,2,opt,name=slot,proto3" json:"slot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccountCursor) Reset() {
+	*x = AccountCursor{}
+	mi := &file_question_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccountCursor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccountCursor) ProtoMessage() {}
+
+func (x *AccountCursor) ProtoReflect() protoreflect.Message {
+	mi := &file_question_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccountCursor.ProtoReflect.Descriptor instead.
+func (*AccountCursor) Descriptor() ([]byte, []int) {
+	return file_question_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *AccountCursor) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *AccountCursor) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
+// An Account is what a principal has, counted as in its quota.
+type Account struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Principal     string                 `protobuf:"bytes,1,opt,name=principal,proto3" json:"principal,omitempty"`
+	Used          *Account_Amounts       `protobuf:"bytes,2,opt,name=used,proto3" json:"used,omitempty"`
+	Limits        *Account_Amounts       `protobuf:"bytes,3,opt,name=limits,proto3" json:"limits,omitempty"` // of its own quota, or else the default; 0 is none
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Account) Reset() {
+	*x = Account{}
+	mi := &file_question_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Account) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Account) ProtoMessage() {}
+
+func (x *Account) ProtoReflect() protoreflect.Message {
+	mi := &file_question_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Account.ProtoReflect.Descriptor instead.
+func (*Account) Descriptor() ([]byte, []int) {
+	return file_question_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Account) GetPrincipal() string {
+	if x != nil {
+		return x.Principal
+	}
+	return ""
+}
+
+func (x *Account) GetUsed() *Account_Amounts {
+	if x != nil {
+		return x.Used
+	}
+	return nil
+}
+
+func (x *Account) GetLimits() *Account_Amounts {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
+type AccountPage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Accounts      []*Account             `protobuf:"bytes,1,rep,name=accounts,proto3" json:"accounts,omitempty"` // may be empty before the end; a later page may have a principal again
+	Next          *AccountCursor         `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`         // absent at the end
+	First         bool                   `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`      // the list begins here; again, if the master has changed
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccountPage) Reset() {
+	*x = AccountPage{}
+	mi := &file_question_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccountPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccountPage) ProtoMessage() {}
+
+func (x *AccountPage) ProtoReflect() protoreflect.Message {
+	mi := &file_question_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccountPage.ProtoReflect.Descriptor instead.
+func (*AccountPage) Descriptor() ([]byte, []int) {
+	return file_question_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *AccountPage) GetAccounts() []*Account {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
+}
+
+func (x *AccountPage) GetNext() *AccountCursor {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+func (x *AccountPage) GetFirst() bool {
+	if x != nil {
+		return x.First
+	}
+	return false
+}
+
 // SlowWrites says why changes are slow.
 type SlowWrites struct {
 	state                    protoimpl.MessageState `protogen:"open.v1"`
@@ -699,7 +889,7 @@ type SlowWrites struct {
 
 func (x *SlowWrites) Reset() {
 	*x = SlowWrites{}
-	mi := &file_question_proto_msgTypes[9]
+	mi := &file_question_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +901,7 @@ func (x *SlowWrites) String() string {
 func (*SlowWrites) ProtoMessage() {}
 
 func (x *SlowWrites) ProtoReflect() protoreflect.Message {
-	mi := &file_question_proto_msgTypes[9]
+	mi := &file_question_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +914,7 @@ func (x *SlowWrites) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowWrites.ProtoReflect.Descriptor instead.
 func (*SlowWrites) Descriptor() ([]byte, []int) {
-	return file_question_proto_rawDescGZIP(), []int{9}
+	return file_question_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SlowWrites) GetChangesWaitingForCachers() uint32 {
@@ -816,7 +1006,7 @@ type SlowChange struct {
 
 func (x *SlowChange) Reset() {
 	*x = SlowChange{}
-	mi := &file_question_proto_msgTypes[10]
+	mi := &file_question_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -828,7 +1018,7 @@ func (x *SlowChange) String() string {
 func (*SlowChange) ProtoMessage() {}
 
 func (x *SlowChange) ProtoReflect() protoreflect.Message {
-	mi := &file_question_proto_msgTypes[10]
+	mi := &file_question_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -841,7 +1031,7 @@ func (x *SlowChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowChange.ProtoReflect.Descriptor instead.
 func (*SlowChange) Descriptor() ([]byte, []int) {
-	return file_question_proto_rawDescGZIP(), []int{10}
+	return file_question_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SlowChange) GetEpoch() uint64 {
@@ -974,7 +1164,7 @@ type SlowEvidence struct {
 
 func (x *SlowEvidence) Reset() {
 	*x = SlowEvidence{}
-	mi := &file_question_proto_msgTypes[11]
+	mi := &file_question_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +1176,7 @@ func (x *SlowEvidence) String() string {
 func (*SlowEvidence) ProtoMessage() {}
 
 func (x *SlowEvidence) ProtoReflect() protoreflect.Message {
-	mi := &file_question_proto_msgTypes[11]
+	mi := &file_question_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +1189,7 @@ func (x *SlowEvidence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowEvidence.ProtoReflect.Descriptor instead.
 func (*SlowEvidence) Descriptor() ([]byte, []int) {
-	return file_question_proto_rawDescGZIP(), []int{11}
+	return file_question_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SlowEvidence) GetInvalidations() []*SlowWrite {
@@ -1039,7 +1229,7 @@ type SlowWrite struct {
 
 func (x *SlowWrite) Reset() {
 	*x = SlowWrite{}
-	mi := &file_question_proto_msgTypes[12]
+	mi := &file_question_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1241,7 @@ func (x *SlowWrite) String() string {
 func (*SlowWrite) ProtoMessage() {}
 
 func (x *SlowWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_question_proto_msgTypes[12]
+	mi := &file_question_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1254,7 @@ func (x *SlowWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowWrite.ProtoReflect.Descriptor instead.
 func (*SlowWrite) Descriptor() ([]byte, []int) {
-	return file_question_proto_rawDescGZIP(), []int{12}
+	return file_question_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SlowWrite) GetName() string {
@@ -1165,7 +1355,7 @@ type Busiest struct {
 
 func (x *Busiest) Reset() {
 	*x = Busiest{}
-	mi := &file_question_proto_msgTypes[13]
+	mi := &file_question_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1367,7 @@ func (x *Busiest) String() string {
 func (*Busiest) ProtoMessage() {}
 
 func (x *Busiest) ProtoReflect() protoreflect.Message {
-	mi := &file_question_proto_msgTypes[13]
+	mi := &file_question_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1380,7 @@ func (x *Busiest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Busiest.ProtoReflect.Descriptor instead.
 func (*Busiest) Descriptor() ([]byte, []int) {
-	return file_question_proto_rawDescGZIP(), []int{13}
+	return file_question_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Busiest) GetFilesChanged() []*Busiest_Rate {
@@ -1235,7 +1425,7 @@ type CellStats struct {
 
 func (x *CellStats) Reset() {
 	*x = CellStats{}
-	mi := &file_question_proto_msgTypes[14]
+	mi := &file_question_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1437,7 @@ func (x *CellStats) String() string {
 func (*CellStats) ProtoMessage() {}
 
 func (x *CellStats) ProtoReflect() protoreflect.Message {
-	mi := &file_question_proto_msgTypes[14]
+	mi := &file_question_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1450,7 @@ func (x *CellStats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellStats.ProtoReflect.Descriptor instead.
 func (*CellStats) Descriptor() ([]byte, []int) {
-	return file_question_proto_rawDescGZIP(), []int{14}
+	return file_question_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CellStats) GetEpoch() uint64 {
@@ -1298,6 +1488,82 @@ func (x *CellStats) GetSeconds() []*CellStats_Second {
 	return nil
 }
 
+type Account_Amounts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Bytes         uint64                 `protobuf:"varint,1,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Files         uint64                 `protobuf:"varint,2,opt,name=files,proto3" json:"files,omitempty"`
+	Sessions      uint64                 `protobuf:"varint,3,opt,name=sessions,proto3" json:"sessions,omitempty"`
+	Interests     uint64                 `protobuf:"varint,4,opt,name=interests,proto3" json:"interests,omitempty"`
+	Writes        uint64                 `protobuf:"varint,5,opt,name=writes,proto3" json:"writes,omitempty"` // a second; only as a limit
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Account_Amounts) Reset() {
+	*x = Account_Amounts{}
+	mi := &file_question_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Account_Amounts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Account_Amounts) ProtoMessage() {}
+
+func (x *Account_Amounts) ProtoReflect() protoreflect.Message {
+	mi := &file_question_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Account_Amounts.ProtoReflect.Descriptor instead.
+func (*Account_Amounts) Descriptor() ([]byte, []int) {
+	return file_question_proto_rawDescGZIP(), []int{10, 0}
+}
+
+func (x *Account_Amounts) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Account_Amounts) GetFiles() uint64 {
+	if x != nil {
+		return x.Files
+	}
+	return 0
+}
+
+func (x *Account_Amounts) GetSessions() uint64 {
+	if x != nil {
+		return x.Sessions
+	}
+	return 0
+}
+
+func (x *Account_Amounts) GetInterests() uint64 {
+	if x != nil {
+		return x.Interests
+	}
+	return 0
+}
+
+func (x *Account_Amounts) GetWrites() uint64 {
+	if x != nil {
+		return x.Writes
+	}
+	return 0
+}
+
 type SlowChange_Part struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cause         string                 `protobuf:"bytes,1,opt,name=cause,proto3" json:"cause,omitempty"` // docs/operations.md lists them
@@ -1308,7 +1574,7 @@ type SlowChange_Part struct {
 
 func (x *SlowChange_Part) Reset() {
 	*x = SlowChange_Part{}
-	mi := &file_question_proto_msgTypes[15]
+	mi := &file_question_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1586,7 @@ func (x *SlowChange_Part) String() string {
 func (*SlowChange_Part) ProtoMessage() {}
 
 func (x *SlowChange_Part) ProtoReflect() protoreflect.Message {
-	mi := &file_question_proto_msgTypes[15]
+	mi := &file_question_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1599,7 @@ func (x *SlowChange_Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowChange_Part.ProtoReflect.Descriptor instead.
 func (*SlowChange_Part) Descriptor() ([]byte, []int) {
-	return file_question_proto_rawDescGZIP(), []int{10, 0}
+	return file_question_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *SlowChange_Part) GetCause() string {
@@ -1360,7 +1626,7 @@ type SlowWrite_Cacher struct {
 
 func (x *SlowWrite_Cacher) Reset() {
 	*x = SlowWrite_Cacher{}
-	mi := &file_question_proto_msgTypes[16]
+	mi := &file_question_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1372,7 +1638,7 @@ func (x *SlowWrite_Cacher) String() string {
 func (*SlowWrite_Cacher) ProtoMessage() {}
 
 func (x *SlowWrite_Cacher) ProtoReflect() protoreflect.Message {
-	mi := &file_question_proto_msgTypes[16]
+	mi := &file_question_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1385,7 +1651,7 @@ func (x *SlowWrite_Cacher) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlowWrite_Cacher.ProtoReflect.Descriptor instead.
 func (*SlowWrite_Cacher) Descriptor() ([]byte, []int) {
-	return file_question_proto_rawDescGZIP(), []int{12, 0}
+	return file_question_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *SlowWrite_Cacher) GetSession() *SessionSummary {
@@ -1412,7 +1678,7 @@ type Busiest_Rate struct {
 
 func (x *Busiest_Rate) Reset() {
 	*x = Busiest_Rate{}
-	mi := &file_question_proto_msgTypes[17]
+	mi := &file_question_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1690,7 @@ func (x *Busiest_Rate) String() string {
 func (*Busiest_Rate) ProtoMessage() {}
 
 func (x *Busiest_Rate) ProtoReflect() protoreflect.Message {
-	mi := &file_question_proto_msgTypes[17]
+	mi := &file_question_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1703,7 @@ func (x *Busiest_Rate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Busiest_Rate.ProtoReflect.Descriptor instead.
 func (*Busiest_Rate) Descriptor() ([]byte, []int) {
-	return file_question_proto_rawDescGZIP(), []int{13, 0}
+	return file_question_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *Busiest_Rate) GetName() string {
@@ -1468,7 +1734,7 @@ type CellStats_Second struct {
 
 func (x *CellStats_Second) Reset() {
 	*x = CellStats_Second{}
-	mi := &file_question_proto_msgTypes[18]
+	mi := &file_question_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1480,7 +1746,7 @@ func (x *CellStats_Second) String() string {
 func (*CellStats_Second) ProtoMessage() {}
 
 func (x *CellStats_Second) ProtoReflect() protoreflect.Message {
-	mi := &file_question_proto_msgTypes[18]
+	mi := &file_question_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1493,7 +1759,7 @@ func (x *CellStats_Second) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellStats_Second.ProtoReflect.Descriptor instead.
 func (*CellStats_Second) Descriptor() ([]byte, []int) {
-	return file_question_proto_rawDescGZIP(), []int{14, 0}
+	return file_question_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *CellStats_Second) GetChanges() uint32 {
@@ -1536,21 +1802,23 @@ var File_question_proto protoreflect.FileDescriptor
 const file_question_proto_rawDesc = "" +
 	"\n" +
 	"\x0equestion.proto\x12\n" +
-	"bastion.v1\"\xbd\x01\n" +
+	"bastion.v1\"\xf4\x01\n" +
 	"\bQuestion\x12\x12\n" +
 	"\x04lock\x18\x01 \x01(\tR\x04lock\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x04R\asession\x125\n" +
 	"\bsessions\x18\x03 \x01(\v2\x19.bastion.v1.SessionCursorR\bsessions\x12\x1c\n" +
 	"\vslow_writes\x18\x04 \x01(\bR\aholdups\x12\x18\n" +
 	"\abusiest\x18\x05 \x01(\bR\abusiest\x12\x14\n" +
-	"\x05stats\x18\x06 \x01(\bR\x05pulse\"\xb5\x02\n" +
+	"\x05stats\x18\x06 \x01(\bR\x05pulse\x125\n" +
+	"\baccounts\x18\a \x01(\v2\x19.bastion.v1.AccountCursorR\baccounts\"\xea\x02\n" +
 	"\vDiagnostics\x12*\n" +
 	"\x04lock\x18\x01 \x01(\v2\x16.bastion.v1.LockClaimsR\x04lock\x123\n" +
 	"\asession\x18\x02 \x01(\v2\x19.bastion.v1.SessionDetailR\asession\x123\n" +
 	"\bsessions\x18\x03 \x01(\v2\x17.bastion.v1.SessionPageR\bsessions\x124\n" +
 	"\vslow_writes\x18\x04 \x01(\v2\x16.bastion.v1.SlowWritesR\aholdups\x12-\n" +
 	"\abusiest\x18\x05 \x01(\v2\x13.bastion.v1.BusiestR\abusiest\x12+\n" +
-	"\x05stats\x18\x06 \x01(\v2\x15.bastion.v1.CellStatsR\x05pulse\"\x8f\x02\n" +
+	"\x05stats\x18\x06 \x01(\v2\x15.bastion.v1.CellStatsR\x05pulse\x123\n" +
+	"\baccounts\x18\a \x01(\v2\x17.bastion.v1.AccountPageR\baccounts\"\x8f\x02\n" +
 	"\x0eSessionSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1c\n" +
 	"\tprincipal\x18\x02 \x01(\tR\tprincipal\x12\x18\n" +
@@ -1591,7 +1859,24 @@ const file_question_proto_rawDesc = "" +
 	"\x05first\x18\x03 \x01(\bR\x05first\"Y\n" +
 	"\vSessionList\x126\n" +
 	"\bsessions\x18\x01 \x03(\v2\x1a.bastion.v1.SessionSummaryR\bsessions\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"\xb8\x03\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"9\n" +
+	"\rAccountCursor\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04slot\x18\x02 \x01(\rR\x04slot\"\x97\x02\n" +
+	"\aAccount\x12\x1c\n" +
+	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12/\n" +
+	"\x04used\x18\x02 \x01(\v2\x1b.bastion.v1.Account.AmountsR\x04used\x123\n" +
+	"\x06limits\x18\x03 \x01(\v2\x1b.bastion.v1.Account.AmountsR\x06limits\x1a\x87\x01\n" +
+	"\aAmounts\x12\x14\n" +
+	"\x05bytes\x18\x01 \x01(\x04R\x05bytes\x12\x14\n" +
+	"\x05files\x18\x02 \x01(\x04R\x05files\x12\x1a\n" +
+	"\bsessions\x18\x03 \x01(\x04R\bsessions\x12\x1c\n" +
+	"\tinterests\x18\x04 \x01(\x04R\tinterests\x12\x16\n" +
+	"\x06writes\x18\x05 \x01(\x04R\x06writes\"\x83\x01\n" +
+	"\vAccountPage\x12/\n" +
+	"\baccounts\x18\x01 \x03(\v2\x13.bastion.v1.AccountR\baccounts\x12-\n" +
+	"\x04next\x18\x02 \x01(\v2\x19.bastion.v1.AccountCursorR\x04next\x12\x14\n" +
+	"\x05first\x18\x03 \x01(\bR\x05first\"\xb8\x03\n" +
 	"\n" +
 	"SlowWrites\x12=\n" +
 	"\x1bchanges_waiting_for_cachers\x18\x01 \x01(\rR\x18changesWaitingForCachers\x125\n" +
@@ -1686,7 +1971,7 @@ func file_question_proto_rawDescGZIP() []byte {
 	return file_question_proto_rawDescData
 }
 
-var file_question_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_question_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_question_proto_goTypes = []any{
 	(*Question)(nil),         // 0: bastion.v1.Question
 	(*Diagnostics)(nil),      // 1: bastion.v1.Diagnostics
@@ -1697,52 +1982,62 @@ var file_question_proto_goTypes = []any{
 	(*SessionCursor)(nil),    // 6: bastion.v1.SessionCursor
 	(*SessionPage)(nil),      // 7: bastion.v1.SessionPage
 	(*SessionList)(nil),      // 8: bastion.v1.SessionList
-	(*SlowWrites)(nil),       // 9: bastion.v1.SlowWrites
-	(*SlowChange)(nil),       // 10: bastion.v1.SlowChange
-	(*SlowEvidence)(nil),     // 11: bastion.v1.SlowEvidence
-	(*SlowWrite)(nil),        // 12: bastion.v1.SlowWrite
-	(*Busiest)(nil),          // 13: bastion.v1.Busiest
-	(*CellStats)(nil),        // 14: bastion.v1.CellStats
-	(*SlowChange_Part)(nil),  // 15: bastion.v1.SlowChange.Part
-	(*SlowWrite_Cacher)(nil), // 16: bastion.v1.SlowWrite.Cacher
-	(*Busiest_Rate)(nil),     // 17: bastion.v1.Busiest.Rate
-	(*CellStats_Second)(nil), // 18: bastion.v1.CellStats.Second
+	(*AccountCursor)(nil),    // 9: bastion.v1.AccountCursor
+	(*Account)(nil),          // 10: bastion.v1.Account
+	(*AccountPage)(nil),      // 11: bastion.v1.AccountPage
+	(*SlowWrites)(nil),       // 12: bastion.v1.SlowWrites
+	(*SlowChange)(nil),       // 13: bastion.v1.SlowChange
+	(*SlowEvidence)(nil),     // 14: bastion.v1.SlowEvidence
+	(*SlowWrite)(nil),        // 15: bastion.v1.SlowWrite
+	(*Busiest)(nil),          // 16: bastion.v1.Busiest
+	(*CellStats)(nil),        // 17: bastion.v1.CellStats
+	(*Account_Amounts)(nil),  // 18: bastion.v1.Account.Amounts
+	(*SlowChange_Part)(nil),  // 19: bastion.v1.SlowChange.Part
+	(*SlowWrite_Cacher)(nil), // 20: bastion.v1.SlowWrite.Cacher
+	(*Busiest_Rate)(nil),     // 21: bastion.v1.Busiest.Rate
+	(*CellStats_Second)(nil), // 22: bastion.v1.CellStats.Second
 }
 var file_question_proto_depIdxs = []int32{
 	6,  // 0: bastion.v1.Question.sessions:type_name -> bastion.v1.SessionCursor
-	4,  // 1: bastion.v1.Diagnostics.lock:type_name -> bastion.v1.LockClaims
-	5,  // 2: bastion.v1.Diagnostics.session:type_name -> bastion.v1.SessionDetail
-	7,  // 3: bastion.v1.Diagnostics.sessions:type_name -> bastion.v1.SessionPage
-	9,  // 4: bastion.v1.Diagnostics.slow_writes:type_name -> bastion.v1.SlowWrites
-	13, // 5: bastion.v1.Diagnostics.busiest:type_name -> bastion.v1.Busiest
-	14, // 6: bastion.v1.Diagnostics.stats:type_name -> bastion.v1.CellStats
-	2,  // 7: bastion.v1.LockClaim.session:type_name -> bastion.v1.SessionSummary
-	3,  // 8: bastion.v1.LockClaims.claims:type_name -> bastion.v1.LockClaim
-	2,  // 9: bastion.v1.SessionDetail.session:type_name -> bastion.v1.SessionSummary
-	3,  // 10: bastion.v1.SessionDetail.claims:type_name -> bastion.v1.LockClaim
-	2,  // 11: bastion.v1.SessionPage.sessions:type_name -> bastion.v1.SessionSummary
-	6,  // 12: bastion.v1.SessionPage.next:type_name -> bastion.v1.SessionCursor
-	2,  // 13: bastion.v1.SessionList.sessions:type_name -> bastion.v1.SessionSummary
-	12, // 14: bastion.v1.SlowWrites.current:type_name -> bastion.v1.SlowWrite
-	12, // 15: bastion.v1.SlowWrites.recent:type_name -> bastion.v1.SlowWrite
-	10, // 16: bastion.v1.SlowWrites.recent_changes:type_name -> bastion.v1.SlowChange
-	10, // 17: bastion.v1.SlowWrites.worst_changes:type_name -> bastion.v1.SlowChange
-	15, // 18: bastion.v1.SlowChange.parts:type_name -> bastion.v1.SlowChange.Part
-	12, // 19: bastion.v1.SlowChange.invalidation:type_name -> bastion.v1.SlowWrite
-	12, // 20: bastion.v1.SlowEvidence.invalidations:type_name -> bastion.v1.SlowWrite
-	10, // 21: bastion.v1.SlowEvidence.changes:type_name -> bastion.v1.SlowChange
-	16, // 22: bastion.v1.SlowWrite.cachers:type_name -> bastion.v1.SlowWrite.Cacher
-	17, // 23: bastion.v1.Busiest.files_changed:type_name -> bastion.v1.Busiest.Rate
-	17, // 24: bastion.v1.Busiest.files_read:type_name -> bastion.v1.Busiest.Rate
-	17, // 25: bastion.v1.Busiest.principals_changing:type_name -> bastion.v1.Busiest.Rate
-	17, // 26: bastion.v1.Busiest.principals_reading:type_name -> bastion.v1.Busiest.Rate
-	18, // 27: bastion.v1.CellStats.seconds:type_name -> bastion.v1.CellStats.Second
-	2,  // 28: bastion.v1.SlowWrite.Cacher.session:type_name -> bastion.v1.SessionSummary
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	9,  // 1: bastion.v1.Question.accounts:type_name -> bastion.v1.AccountCursor
+	4,  // 2: bastion.v1.Diagnostics.lock:type_name -> bastion.v1.LockClaims
+	5,  // 3: bastion.v1.Diagnostics.session:type_name -> bastion.v1.SessionDetail
+	7,  // 4: bastion.v1.Diagnostics.sessions:type_name -> bastion.v1.SessionPage
+	12, // 5: bastion.v1.Diagnostics.slow_writes:type_name -> bastion.v1.SlowWrites
+	16, // 6: bastion.v1.Diagnostics.busiest:type_name -> bastion.v1.Busiest
+	17, // 7: bastion.v1.Diagnostics.stats:type_name -> bastion.v1.CellStats
+	11, // 8: bastion.v1.Diagnostics.accounts:type_name -> bastion.v1.AccountPage
+	2,  // 9: bastion.v1.LockClaim.session:type_name -> bastion.v1.SessionSummary
+	3,  // 10: bastion.v1.LockClaims.claims:type_name -> bastion.v1.LockClaim
+	2,  // 11: bastion.v1.SessionDetail.session:type_name -> bastion.v1.SessionSummary
+	3,  // 12: bastion.v1.SessionDetail.claims:type_name -> bastion.v1.LockClaim
+	2,  // 13: bastion.v1.SessionPage.sessions:type_name -> bastion.v1.SessionSummary
+	6,  // 14: bastion.v1.SessionPage.next:type_name -> bastion.v1.SessionCursor
+	2,  // 15: bastion.v1.SessionList.sessions:type_name -> bastion.v1.SessionSummary
+	18, // 16: bastion.v1.Account.used:type_name -> bastion.v1.Account.Amounts
+	18, // 17: bastion.v1.Account.limits:type_name -> bastion.v1.Account.Amounts
+	10, // 18: bastion.v1.AccountPage.accounts:type_name -> bastion.v1.Account
+	9,  // 19: bastion.v1.AccountPage.next:type_name -> bastion.v1.AccountCursor
+	15, // 20: bastion.v1.SlowWrites.current:type_name -> bastion.v1.SlowWrite
+	15, // 21: bastion.v1.SlowWrites.recent:type_name -> bastion.v1.SlowWrite
+	13, // 22: bastion.v1.SlowWrites.recent_changes:type_name -> bastion.v1.SlowChange
+	13, // 23: bastion.v1.SlowWrites.worst_changes:type_name -> bastion.v1.SlowChange
+	19, // 24: bastion.v1.SlowChange.parts:type_name -> bastion.v1.SlowChange.Part
+	15, // 25: bastion.v1.SlowChange.invalidation:type_name -> bastion.v1.SlowWrite
+	15, // 26: bastion.v1.SlowEvidence.invalidations:type_name -> bastion.v1.SlowWrite
+	13, // 27: bastion.v1.SlowEvidence.changes:type_name -> bastion.v1.SlowChange
+	20, // 28: bastion.v1.SlowWrite.cachers:type_name -> bastion.v1.SlowWrite.Cacher
+	21, // 29: bastion.v1.Busiest.files_changed:type_name -> bastion.v1.Busiest.Rate
+	21, // 30: bastion.v1.Busiest.files_read:type_name -> bastion.v1.Busiest.Rate
+	21, // 31: bastion.v1.Busiest.principals_changing:type_name -> bastion.v1.Busiest.Rate
+	21, // 32: bastion.v1.Busiest.principals_reading:type_name -> bastion.v1.Busiest.Rate
+	22, // 33: bastion.v1.CellStats.seconds:type_name -> bastion.v1.CellStats.Second
+	2,  // 34: bastion.v1.SlowWrite.Cacher.session:type_name -> bastion.v1.SessionSummary
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_question_proto_init() }
@@ -1756,7 +2051,7 @@ func file_question_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_question_proto_rawDesc), len(file_question_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -3250,6 +3250,7 @@ type CellStatus struct {
 	SurvivableLosses []uint32               `protobuf:"varint,72,rep,packed,name=survivable_losses,json=survivableLosses,proto3" json:"survivable_losses,omitempty"` // the master's
 	MissingProxies   []*ProxyStatus         `protobuf:"bytes,73,rep,name=missing_proxies,json=missingProxies,proto3" json:"missing_proxies,omitempty"`               // from cell version 8: those that it lists and does not hear, unless they were stopped on purpose
 	Tolerance        *Tolerance             `protobuf:"bytes,74,opt,name=tolerance,proto3" json:"tolerance,omitempty"`                                               // the master's
+	Headroom         *Headroom              `protobuf:"bytes,75,opt,name=headroom,proto3" json:"headroom,omitempty"`                                                 // the master's
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -3375,6 +3376,82 @@ func (x *CellStatus) GetTolerance() *Tolerance {
 	return nil
 }
 
+func (x *CellStatus) GetHeadroom() *Headroom {
+	if x != nil {
+		return x.Headroom
+	}
+	return nil
+}
+
+// Headroom says how full a cell is, and who fills it.
+type Headroom struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Resources     []*Headroom_Resource   `protobuf:"bytes,1,rep,name=resources,proto3" json:"resources,omitempty"`                        // those whose limits are known
+	BusiestPart   string                 `protobuf:"bytes,2,opt,name=busiest_part,json=busiestPart,proto3" json:"busiest_part,omitempty"` // of the master; empty until that has been measured
+	Busy          float64                `protobuf:"fixed64,3,opt,name=busy,proto3" json:"busy,omitempty"`                                // the share of the last few seconds for which that part worked
+	Tenants       []*Headroom_Tenant     `protobuf:"bytes,4,rep,name=tenants,proto3" json:"tenants,omitempty"`                            // those with the largest shares, largest first
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Headroom) Reset() {
+	*x = Headroom{}
+	mi := &file_request_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Headroom) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Headroom) ProtoMessage() {}
+
+func (x *Headroom) ProtoReflect() protoreflect.Message {
+	mi := &file_request_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Headroom.ProtoReflect.Descriptor instead.
+func (*Headroom) Descriptor() ([]byte, []int) {
+	return file_request_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *Headroom) GetResources() []*Headroom_Resource {
+	if x != nil {
+		return x.Resources
+	}
+	return nil
+}
+
+func (x *Headroom) GetBusiestPart() string {
+	if x != nil {
+		return x.BusiestPart
+	}
+	return ""
+}
+
+func (x *Headroom) GetBusy() float64 {
+	if x != nil {
+		return x.Busy
+	}
+	return 0
+}
+
+func (x *Headroom) GetTenants() []*Headroom_Tenant {
+	if x != nil {
+		return x.Tenants
+	}
+	return nil
+}
+
 // A Tolerance is what a cell's voters can take.
 type Tolerance struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3386,7 +3463,7 @@ type Tolerance struct {
 
 func (x *Tolerance) Reset() {
 	*x = Tolerance{}
-	mi := &file_request_proto_msgTypes[36]
+	mi := &file_request_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3398,7 +3475,7 @@ func (x *Tolerance) String() string {
 func (*Tolerance) ProtoMessage() {}
 
 func (x *Tolerance) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[36]
+	mi := &file_request_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3411,7 +3488,7 @@ func (x *Tolerance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tolerance.ProtoReflect.Descriptor instead.
 func (*Tolerance) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{36}
+	return file_request_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Tolerance) GetBadDisks() uint32 {
@@ -3443,7 +3520,7 @@ type ProxyStatus struct {
 
 func (x *ProxyStatus) Reset() {
 	*x = ProxyStatus{}
-	mi := &file_request_proto_msgTypes[37]
+	mi := &file_request_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3455,7 +3532,7 @@ func (x *ProxyStatus) String() string {
 func (*ProxyStatus) ProtoMessage() {}
 
 func (x *ProxyStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[37]
+	mi := &file_request_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3468,7 +3545,7 @@ func (x *ProxyStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProxyStatus.ProtoReflect.Descriptor instead.
 func (*ProxyStatus) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{37}
+	return file_request_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ProxyStatus) GetAddr() string {
@@ -3540,7 +3617,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_request_proto_msgTypes[38]
+	mi := &file_request_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3552,7 +3629,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[38]
+	mi := &file_request_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3565,7 +3642,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{38}
+	return file_request_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ReplicaStatus) GetName() string {
@@ -3706,7 +3783,7 @@ type Program struct {
 
 func (x *Program) Reset() {
 	*x = Program{}
-	mi := &file_request_proto_msgTypes[39]
+	mi := &file_request_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3718,7 +3795,7 @@ func (x *Program) String() string {
 func (*Program) ProtoMessage() {}
 
 func (x *Program) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[39]
+	mi := &file_request_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3731,7 +3808,7 @@ func (x *Program) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Program.ProtoReflect.Descriptor instead.
 func (*Program) Descriptor() ([]byte, []int) {
-	return file_request_proto_rawDescGZIP(), []int{39}
+	return file_request_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Program) GetRelease() string {
@@ -3766,7 +3843,7 @@ type Revalidate_Entry struct {
 
 func (x *Revalidate_Entry) Reset() {
 	*x = Revalidate_Entry{}
-	mi := &file_request_proto_msgTypes[40]
+	mi := &file_request_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3778,7 +3855,7 @@ func (x *Revalidate_Entry) String() string {
 func (*Revalidate_Entry) ProtoMessage() {}
 
 func (x *Revalidate_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[40]
+	mi := &file_request_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3827,7 +3904,7 @@ type LockInfo_Claim struct {
 
 func (x *LockInfo_Claim) Reset() {
 	*x = LockInfo_Claim{}
-	mi := &file_request_proto_msgTypes[41]
+	mi := &file_request_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3839,7 +3916,7 @@ func (x *LockInfo_Claim) String() string {
 func (*LockInfo_Claim) ProtoMessage() {}
 
 func (x *LockInfo_Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_request_proto_msgTypes[41]
+	mi := &file_request_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3881,6 +3958,126 @@ func (x *LockInfo_Claim) GetDelayed() bool {
 		return x.Delayed
 	}
 	return false
+}
+
+type Headroom_Resource struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // disk or memory, for files; session_disk or session_memory
+	Used          uint64                 `protobuf:"varint,2,opt,name=used,proto3" json:"used,omitempty"`
+	Limit         uint64                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Headroom_Resource) Reset() {
+	*x = Headroom_Resource{}
+	mi := &file_request_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Headroom_Resource) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Headroom_Resource) ProtoMessage() {}
+
+func (x *Headroom_Resource) ProtoReflect() protoreflect.Message {
+	mi := &file_request_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Headroom_Resource.ProtoReflect.Descriptor instead.
+func (*Headroom_Resource) Descriptor() ([]byte, []int) {
+	return file_request_proto_rawDescGZIP(), []int{36, 0}
+}
+
+func (x *Headroom_Resource) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Headroom_Resource) GetUsed() uint64 {
+	if x != nil {
+		return x.Used
+	}
+	return 0
+}
+
+func (x *Headroom_Resource) GetLimit() uint64 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type Headroom_Tenant struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Account       *Account               `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`   // without limits; only an administrator is told
+	Resource      string                 `protobuf:"bytes,2,opt,name=resource,proto3" json:"resource,omitempty"` // of which it has the largest share
+	Share         float64                `protobuf:"fixed64,3,opt,name=share,proto3" json:"share,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Headroom_Tenant) Reset() {
+	*x = Headroom_Tenant{}
+	mi := &file_request_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Headroom_Tenant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Headroom_Tenant) ProtoMessage() {}
+
+func (x *Headroom_Tenant) ProtoReflect() protoreflect.Message {
+	mi := &file_request_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Headroom_Tenant.ProtoReflect.Descriptor instead.
+func (*Headroom_Tenant) Descriptor() ([]byte, []int) {
+	return file_request_proto_rawDescGZIP(), []int{36, 1}
+}
+
+func (x *Headroom_Tenant) GetAccount() *Account {
+	if x != nil {
+		return x.Account
+	}
+	return nil
+}
+
+func (x *Headroom_Tenant) GetResource() string {
+	if x != nil {
+		return x.Resource
+	}
+	return ""
+}
+
+func (x *Headroom_Tenant) GetShare() float64 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
 }
 
 var File_request_proto protoreflect.FileDescriptor
@@ -4195,7 +4392,7 @@ const file_request_proto_rawDesc = "" +
 	"\x05files\x18\x04 \x01(\x04R\x05files\x12\x1a\n" +
 	"\bsessions\x18\x05 \x01(\x04R\bsessions\x12\x1c\n" +
 	"\tinterests\x18\x06 \x01(\x04R\tinterests\x12.\n" +
-	"\x06staged\x18\a \x03(\v2\x16.bastion.v1.StagedTreeR\x06staged\"\xef\x03\n" +
+	"\x06staged\x18\a \x03(\v2\x16.bastion.v1.StagedTreeR\x06staged\"\xa1\x04\n" +
 	"\n" +
 	"CellStatus\x12\x16\n" +
 	"\x06master\x18\x01 \x01(\tR\x06master\x12\x14\n" +
@@ -4213,7 +4410,21 @@ const file_request_proto_rawDesc = "" +
 	"fit_voters\x18G \x03(\tR\tfitVoters\x12+\n" +
 	"\x11survivable_losses\x18H \x03(\rR\x10survivableLosses\x12@\n" +
 	"\x0fmissing_proxies\x18I \x03(\v2\x17.bastion.v1.ProxyStatusR\x0emissingProxies\x123\n" +
-	"\ttolerance\x18J \x01(\v2\x15.bastion.v1.ToleranceR\ttolerance\"M\n" +
+	"\ttolerance\x18J \x01(\v2\x15.bastion.v1.ToleranceR\ttolerance\x120\n" +
+	"\bheadroom\x18K \x01(\v2\x14.bastion.v1.HeadroomR\bheadroom\"\xea\x02\n" +
+	"\bHeadroom\x12;\n" +
+	"\tresources\x18\x01 \x03(\v2\x1d.bastion.v1.Headroom.ResourceR\tresources\x12!\n" +
+	"\fbusiest_part\x18\x02 \x01(\tR\vbusiestPart\x12\x12\n" +
+	"\x04busy\x18\x03 \x01(\x01R\x04busy\x125\n" +
+	"\atenants\x18\x04 \x03(\v2\x1b.bastion.v1.Headroom.TenantR\atenants\x1aH\n" +
+	"\bResource\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04used\x18\x02 \x01(\x04R\x04used\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\x04R\x05limit\x1ai\n" +
+	"\x06Tenant\x12-\n" +
+	"\aaccount\x18\x01 \x01(\v2\x13.bastion.v1.AccountR\aaccount\x12\x1a\n" +
+	"\bresource\x18\x02 \x01(\tR\bresource\x12\x14\n" +
+	"\x05share\x18\x03 \x01(\x01R\x05share\"M\n" +
 	"\tTolerance\x12\x1b\n" +
 	"\tbad_disks\x18\x01 \x01(\rR\bbadDisks\x12#\n" +
 	"\rsilent_voters\x18\x02 \x01(\rR\fsilentVoters\"\x89\x01\n" +
@@ -4295,60 +4506,64 @@ func file_request_proto_rawDescGZIP() []byte {
 }
 
 var file_request_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_request_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_request_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_request_proto_goTypes = []any{
-	(Code)(0),                // 0: bastion.v1.Code
-	(Principal_Role)(0),      // 1: bastion.v1.Principal.Role
-	(FeedChange_Kind)(0),     // 2: bastion.v1.FeedChange.Kind
-	(Op_Kind)(0),             // 3: bastion.v1.Op.Kind
-	(*Request)(nil),          // 4: bastion.v1.Request
-	(*Reply)(nil),            // 5: bastion.v1.Reply
-	(*Error)(nil),            // 6: bastion.v1.Error
-	(*Principal)(nil),        // 7: bastion.v1.Principal
-	(*Open)(nil),             // 8: bastion.v1.Open
-	(*Opened)(nil),           // 9: bastion.v1.Opened
-	(*Horizon)(nil),          // 10: bastion.v1.Horizon
-	(*Leases)(nil),           // 11: bastion.v1.Leases
-	(*Read)(nil),             // 12: bastion.v1.Read
-	(*Answer)(nil),           // 13: bastion.v1.Answer
-	(*PackedListing)(nil),    // 14: bastion.v1.PackedListing
-	(*ListingEdit)(nil),      // 15: bastion.v1.ListingEdit
-	(*Feed)(nil),             // 16: bastion.v1.Feed
-	(*FeedPages)(nil),        // 17: bastion.v1.FeedPages
-	(*FeedPage)(nil),         // 18: bastion.v1.FeedPage
-	(*FeedChanges)(nil),      // 19: bastion.v1.FeedChanges
-	(*FeedChange)(nil),       // 20: bastion.v1.FeedChange
-	(*Revalidate)(nil),       // 21: bastion.v1.Revalidate
-	(*Revalidated)(nil),      // 22: bastion.v1.Revalidated
-	(*Forget)(nil),           // 23: bastion.v1.Forget
-	(*Stat)(nil),             // 24: bastion.v1.Stat
-	(*ACL)(nil),              // 25: bastion.v1.ACL
-	(*DirEntry)(nil),         // 26: bastion.v1.DirEntry
-	(*Change)(nil),           // 27: bastion.v1.Change
-	(*Txn)(nil),              // 28: bastion.v1.Txn
-	(*Op)(nil),               // 29: bastion.v1.Op
-	(*Acquire)(nil),          // 30: bastion.v1.Acquire
-	(*Await)(nil),            // 31: bastion.v1.Await
-	(*Sequencer)(nil),        // 32: bastion.v1.Sequencer
-	(*Inspect)(nil),          // 33: bastion.v1.Inspect
-	(*LockInfo)(nil),         // 34: bastion.v1.LockInfo
-	(*Quota)(nil),            // 35: bastion.v1.Quota
-	(*UsageQuery)(nil),       // 36: bastion.v1.UsageQuery
-	(*StagedTree)(nil),       // 37: bastion.v1.StagedTree
-	(*Usage)(nil),            // 38: bastion.v1.Usage
-	(*CellStatus)(nil),       // 39: bastion.v1.CellStatus
-	(*Tolerance)(nil),        // 40: bastion.v1.Tolerance
-	(*ProxyStatus)(nil),      // 41: bastion.v1.ProxyStatus
-	(*ReplicaStatus)(nil),    // 42: bastion.v1.ReplicaStatus
-	(*Program)(nil),          // 43: bastion.v1.Program
-	(*Revalidate_Entry)(nil), // 44: bastion.v1.Revalidate.Entry
-	(*LockInfo_Claim)(nil),   // 45: bastion.v1.LockInfo.Claim
-	(*Question)(nil),         // 46: bastion.v1.Question
-	(*HistoryQuery)(nil),     // 47: bastion.v1.HistoryQuery
-	(*ZKCall)(nil),           // 48: bastion.v1.ZKCall
-	(*Diagnostics)(nil),      // 49: bastion.v1.Diagnostics
-	(*HistoryPage)(nil),      // 50: bastion.v1.HistoryPage
-	(*ZKReply)(nil),          // 51: bastion.v1.ZKReply
+	(Code)(0),                 // 0: bastion.v1.Code
+	(Principal_Role)(0),       // 1: bastion.v1.Principal.Role
+	(FeedChange_Kind)(0),      // 2: bastion.v1.FeedChange.Kind
+	(Op_Kind)(0),              // 3: bastion.v1.Op.Kind
+	(*Request)(nil),           // 4: bastion.v1.Request
+	(*Reply)(nil),             // 5: bastion.v1.Reply
+	(*Error)(nil),             // 6: bastion.v1.Error
+	(*Principal)(nil),         // 7: bastion.v1.Principal
+	(*Open)(nil),              // 8: bastion.v1.Open
+	(*Opened)(nil),            // 9: bastion.v1.Opened
+	(*Horizon)(nil),           // 10: bastion.v1.Horizon
+	(*Leases)(nil),            // 11: bastion.v1.Leases
+	(*Read)(nil),              // 12: bastion.v1.Read
+	(*Answer)(nil),            // 13: bastion.v1.Answer
+	(*PackedListing)(nil),     // 14: bastion.v1.PackedListing
+	(*ListingEdit)(nil),       // 15: bastion.v1.ListingEdit
+	(*Feed)(nil),              // 16: bastion.v1.Feed
+	(*FeedPages)(nil),         // 17: bastion.v1.FeedPages
+	(*FeedPage)(nil),          // 18: bastion.v1.FeedPage
+	(*FeedChanges)(nil),       // 19: bastion.v1.FeedChanges
+	(*FeedChange)(nil),        // 20: bastion.v1.FeedChange
+	(*Revalidate)(nil),        // 21: bastion.v1.Revalidate
+	(*Revalidated)(nil),       // 22: bastion.v1.Revalidated
+	(*Forget)(nil),            // 23: bastion.v1.Forget
+	(*Stat)(nil),              // 24: bastion.v1.Stat
+	(*ACL)(nil),               // 25: bastion.v1.ACL
+	(*DirEntry)(nil),          // 26: bastion.v1.DirEntry
+	(*Change)(nil),            // 27: bastion.v1.Change
+	(*Txn)(nil),               // 28: bastion.v1.Txn
+	(*Op)(nil),                // 29: bastion.v1.Op
+	(*Acquire)(nil),           // 30: bastion.v1.Acquire
+	(*Await)(nil),             // 31: bastion.v1.Await
+	(*Sequencer)(nil),         // 32: bastion.v1.Sequencer
+	(*Inspect)(nil),           // 33: bastion.v1.Inspect
+	(*LockInfo)(nil),          // 34: bastion.v1.LockInfo
+	(*Quota)(nil),             // 35: bastion.v1.Quota
+	(*UsageQuery)(nil),        // 36: bastion.v1.UsageQuery
+	(*StagedTree)(nil),        // 37: bastion.v1.StagedTree
+	(*Usage)(nil),             // 38: bastion.v1.Usage
+	(*CellStatus)(nil),        // 39: bastion.v1.CellStatus
+	(*Headroom)(nil),          // 40: bastion.v1.Headroom
+	(*Tolerance)(nil),         // 41: bastion.v1.Tolerance
+	(*ProxyStatus)(nil),       // 42: bastion.v1.ProxyStatus
+	(*ReplicaStatus)(nil),     // 43: bastion.v1.ReplicaStatus
+	(*Program)(nil),           // 44: bastion.v1.Program
+	(*Revalidate_Entry)(nil),  // 45: bastion.v1.Revalidate.Entry
+	(*LockInfo_Claim)(nil),    // 46: bastion.v1.LockInfo.Claim
+	(*Headroom_Resource)(nil), // 47: bastion.v1.Headroom.Resource
+	(*Headroom_Tenant)(nil),   // 48: bastion.v1.Headroom.Tenant
+	(*Question)(nil),          // 49: bastion.v1.Question
+	(*HistoryQuery)(nil),      // 50: bastion.v1.HistoryQuery
+	(*ZKCall)(nil),            // 51: bastion.v1.ZKCall
+	(*Diagnostics)(nil),       // 52: bastion.v1.Diagnostics
+	(*HistoryPage)(nil),       // 53: bastion.v1.HistoryPage
+	(*ZKReply)(nil),           // 54: bastion.v1.ZKReply
+	(*Account)(nil),           // 55: bastion.v1.Account
 }
 var file_request_proto_depIdxs = []int32{
 	8,  // 0: bastion.v1.Request.open:type_name -> bastion.v1.Open
@@ -4357,25 +4572,25 @@ var file_request_proto_depIdxs = []int32{
 	31, // 3: bastion.v1.Request.await:type_name -> bastion.v1.Await
 	32, // 4: bastion.v1.Request.check:type_name -> bastion.v1.Sequencer
 	33, // 5: bastion.v1.Request.inspect:type_name -> bastion.v1.Inspect
-	46, // 6: bastion.v1.Request.question:type_name -> bastion.v1.Question
+	49, // 6: bastion.v1.Request.question:type_name -> bastion.v1.Question
 	36, // 7: bastion.v1.Request.usage:type_name -> bastion.v1.UsageQuery
 	21, // 8: bastion.v1.Request.revalidate:type_name -> bastion.v1.Revalidate
 	23, // 9: bastion.v1.Request.forgets:type_name -> bastion.v1.Forget
 	16, // 10: bastion.v1.Request.feed:type_name -> bastion.v1.Feed
-	47, // 11: bastion.v1.Request.history:type_name -> bastion.v1.HistoryQuery
-	48, // 12: bastion.v1.Request.zk_read:type_name -> bastion.v1.ZKCall
+	50, // 11: bastion.v1.Request.history:type_name -> bastion.v1.HistoryQuery
+	51, // 12: bastion.v1.Request.zk_read:type_name -> bastion.v1.ZKCall
 	6,  // 13: bastion.v1.Reply.error:type_name -> bastion.v1.Error
 	9,  // 14: bastion.v1.Reply.opened:type_name -> bastion.v1.Opened
 	13, // 15: bastion.v1.Reply.answer:type_name -> bastion.v1.Answer
 	32, // 16: bastion.v1.Reply.grant:type_name -> bastion.v1.Sequencer
 	34, // 17: bastion.v1.Reply.lock:type_name -> bastion.v1.LockInfo
 	39, // 18: bastion.v1.Reply.status:type_name -> bastion.v1.CellStatus
-	49, // 19: bastion.v1.Reply.diagnostics:type_name -> bastion.v1.Diagnostics
+	52, // 19: bastion.v1.Reply.diagnostics:type_name -> bastion.v1.Diagnostics
 	38, // 20: bastion.v1.Reply.usage:type_name -> bastion.v1.Usage
 	22, // 21: bastion.v1.Reply.revalidated:type_name -> bastion.v1.Revalidated
 	17, // 22: bastion.v1.Reply.feed:type_name -> bastion.v1.FeedPages
-	50, // 23: bastion.v1.Reply.history:type_name -> bastion.v1.HistoryPage
-	51, // 24: bastion.v1.Reply.zk:type_name -> bastion.v1.ZKReply
+	53, // 23: bastion.v1.Reply.history:type_name -> bastion.v1.HistoryPage
+	54, // 24: bastion.v1.Reply.zk:type_name -> bastion.v1.ZKReply
 	18, // 25: bastion.v1.Reply.zk_events:type_name -> bastion.v1.FeedPage
 	24, // 26: bastion.v1.Reply.unreadable:type_name -> bastion.v1.Stat
 	0,  // 27: bastion.v1.Error.code:type_name -> bastion.v1.Code
@@ -4393,31 +4608,35 @@ var file_request_proto_depIdxs = []int32{
 	20, // 39: bastion.v1.FeedChanges.unreadable:type_name -> bastion.v1.FeedChange
 	2,  // 40: bastion.v1.FeedChange.kind:type_name -> bastion.v1.FeedChange.Kind
 	24, // 41: bastion.v1.FeedChange.stat:type_name -> bastion.v1.Stat
-	44, // 42: bastion.v1.Revalidate.entries:type_name -> bastion.v1.Revalidate.Entry
+	45, // 42: bastion.v1.Revalidate.entries:type_name -> bastion.v1.Revalidate.Entry
 	25, // 43: bastion.v1.Stat.acl:type_name -> bastion.v1.ACL
 	28, // 44: bastion.v1.Change.txn:type_name -> bastion.v1.Txn
 	30, // 45: bastion.v1.Change.acquire:type_name -> bastion.v1.Acquire
 	35, // 46: bastion.v1.Change.quota:type_name -> bastion.v1.Quota
-	48, // 47: bastion.v1.Change.zk:type_name -> bastion.v1.ZKCall
+	51, // 47: bastion.v1.Change.zk:type_name -> bastion.v1.ZKCall
 	29, // 48: bastion.v1.Txn.ops:type_name -> bastion.v1.Op
 	3,  // 49: bastion.v1.Op.kind:type_name -> bastion.v1.Op.Kind
 	32, // 50: bastion.v1.Op.if_held:type_name -> bastion.v1.Sequencer
 	25, // 51: bastion.v1.Op.acl:type_name -> bastion.v1.ACL
-	45, // 52: bastion.v1.LockInfo.holders:type_name -> bastion.v1.LockInfo.Claim
-	45, // 53: bastion.v1.LockInfo.waiters:type_name -> bastion.v1.LockInfo.Claim
+	46, // 52: bastion.v1.LockInfo.holders:type_name -> bastion.v1.LockInfo.Claim
+	46, // 53: bastion.v1.LockInfo.waiters:type_name -> bastion.v1.LockInfo.Claim
 	35, // 54: bastion.v1.Usage.quota:type_name -> bastion.v1.Quota
 	37, // 55: bastion.v1.Usage.staged:type_name -> bastion.v1.StagedTree
-	42, // 56: bastion.v1.CellStatus.replicas:type_name -> bastion.v1.ReplicaStatus
-	41, // 57: bastion.v1.CellStatus.proxies:type_name -> bastion.v1.ProxyStatus
-	41, // 58: bastion.v1.CellStatus.missing_proxies:type_name -> bastion.v1.ProxyStatus
-	40, // 59: bastion.v1.CellStatus.tolerance:type_name -> bastion.v1.Tolerance
-	43, // 60: bastion.v1.ReplicaStatus.program:type_name -> bastion.v1.Program
-	40, // 61: bastion.v1.ReplicaStatus.tolerance:type_name -> bastion.v1.Tolerance
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	43, // 56: bastion.v1.CellStatus.replicas:type_name -> bastion.v1.ReplicaStatus
+	42, // 57: bastion.v1.CellStatus.proxies:type_name -> bastion.v1.ProxyStatus
+	42, // 58: bastion.v1.CellStatus.missing_proxies:type_name -> bastion.v1.ProxyStatus
+	41, // 59: bastion.v1.CellStatus.tolerance:type_name -> bastion.v1.Tolerance
+	40, // 60: bastion.v1.CellStatus.headroom:type_name -> bastion.v1.Headroom
+	47, // 61: bastion.v1.Headroom.resources:type_name -> bastion.v1.Headroom.Resource
+	48, // 62: bastion.v1.Headroom.tenants:type_name -> bastion.v1.Headroom.Tenant
+	44, // 63: bastion.v1.ReplicaStatus.program:type_name -> bastion.v1.Program
+	41, // 64: bastion.v1.ReplicaStatus.tolerance:type_name -> bastion.v1.Tolerance
+	55, // 65: bastion.v1.Headroom.Tenant.account:type_name -> bastion.v1.Account
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_request_proto_init() }
@@ -4437,7 +4656,7 @@ func file_request_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_request_proto_rawDesc), len(file_request_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   42,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

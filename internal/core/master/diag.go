@@ -63,6 +63,8 @@ func (m *Master) diagnose(q *pb.Question) *pb.Reply {
 		f.Session, err = d.sessionDetail(m.now, q.Session)
 	case q.Sessions != nil:
 		f.Sessions = d.sessionPage(m.now, q.Sessions)
+	case q.Accounts != nil:
+		f.Accounts = d.accountPage(q.Accounts)
 	case q.SlowWrites:
 		f.SlowWrites = d.slowWrites(m.now, m.invalidator.active)
 		f.SlowWrites.ChangesWaitingForCachers = uint32(m.invalidator.blocked + len(m.restore.held))
@@ -162,6 +164,19 @@ func (d *diagnostics) sessionPage(now clock.Instant, from *pb.SessionCursor) *pb
 	}
 	if slot < len(slots) {
 		page.Next = &pb.SessionCursor{Principal: from.Principal, Epoch: d.epoch, Slot: uint32(slot)}
+	}
+	return page
+}
+
+// accountPage is like sessionPage. The first has the principals that have quotas, since those may have no account.
+func (d *diagnostics) accountPage(from *pb.AccountCursor) *pb.AccountPage {
+	if from.Epoch != d.epoch {
+		return &pb.AccountPage{First: true, Accounts: d.state.Accounts.WithQuotas(), Next: &pb.AccountCursor{Epoch: d.epoch}}
+	}
+	accounts, next := d.state.Accounts.Page(from.Slot, pageSize)
+	page := &pb.AccountPage{Accounts: accounts}
+	if next != 0 {
+		page.Next = &pb.AccountCursor{Epoch: d.epoch, Slot: next}
 	}
 	return page
 }

@@ -32,6 +32,8 @@ type proxyLink struct {
 
 	status  *pb.ProxyStatus // its last announcement; nil for a replica's own proxy
 	heardAt clock.Instant
+
+	asksUntil clock.Instant // its reports have the headroom until then
 }
 
 // proxyLinks holds a replica's links from proxies, and says when they are next due a report.
@@ -61,6 +63,7 @@ func (ps *proxyLinks) find(link master.LinkID) *proxyLink {
 // takeProbe takes a proxy's request for a report at once.
 func (ps *proxyLinks) takeProbe(now clock.Instant, p *proxyLink, probe uint64) {
 	p.probe, ps.reportAt, ps.proxyListAt = probe, now, now
+	p.asksUntil = now.Add(headroomAfterProbe)
 }
 
 // takeClaim returns the older of a proxy's two links, which is to be dropped, and the newer. The older may be

@@ -135,6 +135,7 @@ func (v *cellView) status(probe uint64) *pb.CellStatus {
 				status.FitVoters = report.Status.FitVoters
 				status.SurvivableLosses = report.Status.SurvivableLosses
 				status.Tolerance = report.Status.Tolerance
+				status.Headroom = report.Headroom
 			}
 		}
 		status.Replicas = append(status.Replicas, rs)

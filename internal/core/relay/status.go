@@ -5,6 +5,8 @@ package relay
 import (
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -51,12 +53,32 @@ func (s *statusQueries) takeReady(now clock.Instant, cell *cellView) (ready []st
 // answerStatus answers the queries that are ready.
 func (r *Relay) answerStatus() {
 	var answer *pb.Reply // shared by the queries of one probe
+	var headroom *pb.Headroom
 	var probe uint64
 	for _, q := range r.statusQueries.takeReady(r.now, &r.cell) {
 		if answer == nil || probe != q.probe {
 			answer, probe = &pb.Reply{Status: r.cell.status(q.probe)}, q.probe
 			answer.Status.Refusals = append(answer.Status.Refusals, r.past.describe()...)
+			headroom = answer.Status.Headroom
+			answer.Status.Headroom = withoutAccounts(headroom)
 		}
-		r.finishCall(r.clients.byID[q.client], q.id, answer)
+		c, reply := r.clients.byID[q.client], answer
+		if c != nil && c.principal.GetRole() == pb.Principal_ADMIN && headroom != nil {
+			reply = &pb.Reply{Status: proto.CloneOf(answer.Status)}
+			reply.Status.Headroom = headroom
+		}
+		r.finishCall(c, q.id, reply)
 	}
+}
+
+// withoutAccounts leaves only the shares of the largest tenants, since anybody with a certificate may ask for the status.
+func withoutAccounts(h *pb.Headroom) *pb.Headroom {
+	if h == nil {
+		return nil
+	}
+	public := &pb.Headroom{Resources: h.Resources, BusiestPart: h.BusiestPart, Busy: h.Busy}
+	for _, t := range h.Tenants {
+		public.Tenants = append(public.Tenants, &pb.Headroom_Tenant{Resource: t.Resource, Share: t.Share})
+	}
+	return public
 }

@@ -72,8 +72,9 @@ func (c Console) index(w http.ResponseWriter, r *http.Request) {
 	_ = index.Execute(w, map[string]any{"Title": c.Title, "Status": status, "Err": err}) // fails only if the viewer has gone
 }
 
+// status asks as one who is no administrator, since any viewer is shown it.
 func (c Console) status(ctx context.Context) (bastion.Status, error) {
-	return bastion.FetchStatus(ctx, c.Cell, bastion.WithDialer(c.Dial))
+	return bastion.FetchStatus(ctx, c.Cell, bastion.WithDialer(c.Dial), bastion.WithPrincipal("status-page", false))
 }
 
 // A view gathers what one part of the page shows, with a diagnostic client that asks as the viewer.

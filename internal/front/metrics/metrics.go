@@ -64,8 +64,10 @@ func (s Source) Collect(ch chan<- prometheus.Metric) {
 	out.budget("strangers", gate.Strangers)
 	out.budget("clients", gate.Clients)
 	out.budget("servers", gate.Servers)
+	isMaster := false
 	if r, ok := s.Server.(*replica.Replica); ok {
 		v := r.Metrics()
+		isMaster = v.Master
 		out.replica(v)
 		out.space(v)
 		out.master(v)
@@ -83,6 +85,9 @@ func (s Source) Collect(ch chan<- prometheus.Metric) {
 	}
 	status, _ := s.Status() // without one, there is no master to be known of
 	out.cell(status)
+	if isMaster {
+		out.tenants(status.Headroom)
+	}
 }
 
 func (out scrape) cell(s bastion.Status) {
@@ -109,6 +114,17 @@ func (out scrape) cell(s bastion.Status) {
 		gauge(out, "spare_replicas", "How many more replicas can fail before the cell stops.", s.Spare)
 		gauge(out, "proxies", "Proxies that stand alone, and that the master hears from.", len(s.Proxies))
 		out.zones(s.Zones)
+	}
+}
+
+// tenants has a few series, however many principals there are. The status names them only to an administrator.
+func (out scrape) tenants(h *bastion.Headroom) {
+	if h == nil {
+		return
+	}
+	for i, t := range h.Tenants {
+		gauge(out, "tenant_share", "For the largest few principals, the largest share that each has of one of the cell's limits.", t.Share,
+			"rank", strconv.Itoa(i+1), "resource", t.Resource, "principal", t.Principal)
 	}
 }
 
@@ -161,13 +177,8 @@ func (out scrape) replica(v *replica.Metrics) {
 	out.counter("replica_audit_disagreements_total", "Audits in which another replica's hash was not this one's.", v.Disagreements)
 	out.histogram("replica_log_write_seconds", "Time to write a group of entries to the log and sync it.", &v.LogWrites)
 	const busyHelp = "Time that a part has spent working. The coordinator's includes what it does for the other parts under a light load."
-	out.seconds("busy_seconds_total", busyHelp, v.LoopBusy, "part", "coordinator")
-	out.seconds("busy_seconds_total", busyHelp, v.PlannerBusy, "part", "planner")
-	for writer, busy := range v.WritersBusy {
-		out.seconds("busy_seconds_total", busyHelp, busy, "part", "writer"+strconv.Itoa(writer))
-	}
-	for shard, busy := range v.ShardsBusy {
-		out.seconds("busy_seconds_total", busyHelp, busy, "part", "shard"+strconv.Itoa(shard))
+	for part, busy := range v.Parts() {
+		out.seconds("busy_seconds_total", busyHelp, busy, "part", part)
 	}
 	for peer, trip := range v.RoundTrips {
 		gauge(out, "replica_round_trip_seconds", "How long another replica has lately taken to answer this one's pings.", trip.Seconds(), "peer", peer)

@@ -49,7 +49,7 @@ func scrapeAfterWork(t *testing.T, want ...string) string {
 	for ; ; time.Sleep(10 * time.Millisecond) {
 		w := httptest.NewRecorder()
 		handler.ServeHTTP(w, httptest.NewRequest(http.MethodGet, "/metrics", nil))
-		for len(want) > 0 && strings.Contains(w.Body.String(), "\nbastion_"+want[0]+"\n") {
+		for len(want) > 0 && hasLine(w.Body.String(), "bastion_"+want[0]) {
 			want = want[1:]
 		}
 		if len(want) == 0 {
@@ -59,6 +59,14 @@ func scrapeAfterWork(t *testing.T, want ...string) string {
 			t.Fatalf("no %s in:\n%s", want[0], w.Body)
 		}
 	}
+}
+
+// hasLine takes a line that ends at its opening brace to stand for any labels and value.
+func hasLine(text, line string) bool {
+	if !strings.HasSuffix(line, "{") {
+		line += "\n"
+	}
+	return strings.Contains(text, "\n"+line)
 }
 
 // scrapeWithPeers returns the metrics of one replica of three, once it has heard from another.
@@ -88,7 +96,7 @@ func TestMetricsCountWhatWasDone(t *testing.T) {
 }
 
 func TestAlertsAndDocumentsNameOnlyRealMetrics(t *testing.T) {
-	exported := scrapeAfterWork(t, "has_master 1", "replica_elections_won_total 1", `zone_loss_survivable{zone_lost="east"} 0`) + scrapeWithPeers(t)
+	exported := scrapeAfterWork(t, "has_master 1", "replica_elections_won_total 1", `zone_loss_survivable{zone_lost="east"} 0`, "tenant_share{") + scrapeWithPeers(t)
 	names := regexp.MustCompile(`bastion_\w+`)
 	for _, file := range []string{"deploy/alerts.yml", "deploy/dashboard.json", "deploy/README.md", "docs/operations.md"} {
 		text, err := os.ReadFile("../../../" + file)

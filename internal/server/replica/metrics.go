@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"iter"
+	"strconv"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -29,7 +31,22 @@ func (r *Replica) publishMetrics(now clock.Instant) {
 	for i := range writers {
 		writers[i] = time.Duration(r.toProxies[i].busy.Load())
 	}
-	r.metrics.Store(&Metrics{r.node.Metrics(now), now, r.logWrites, r.watch.latest.Load(), r.busy, r.planner.Busy(), r.shards.Busy(), writers})
+	m := &Metrics{r.node.Metrics(now), now, r.logWrites, r.watch.latest.Load(), r.busy, r.planner.Busy(), r.shards.Busy(), writers}
+	r.metrics.Store(m)
+	r.node.NoteHeadroom(now, &m.Metrics, m.Parts())
+}
+
+// Parts yields each part's name, and all the time for which it has worked.
+func (m *Metrics) Parts() iter.Seq2[string, time.Duration] {
+	return func(yield func(string, time.Duration) bool) {
+		more := yield("coordinator", m.LoopBusy) && yield("planner", m.PlannerBusy)
+		for i, busy := range m.WritersBusy {
+			more = more && yield("writer"+strconv.Itoa(i), busy)
+		}
+		for i, busy := range m.ShardsBusy {
+			more = more && yield("shard"+strconv.Itoa(i), busy)
+		}
+	}
 }
 
 // Metrics returns the latest snapshot.
