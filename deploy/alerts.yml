@@ -244,6 +244,21 @@ groups:
         annotations:
           summary: "The sessions of {{ $labels.job }} hold half of the memory that they may."
 
+      - alert: BastionMirrorLagging
+        # Scrape the runners of one destination as a job of their own. If all have died, the last time is remembered.
+        expr: time() - max by (job, path) (max_over_time(bastion_mirror_confirmed_timestamp_seconds[1d])) > 60
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The mirror of {{ $labels.path }} in {{ $labels.job }} is over a minute behind its source."
+
+      - alert: BastionMirrorNotWhole
+        expr: max by (job, path) (bastion_mirror_whole) == 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The mirror of {{ $labels.path }} in {{ $labels.job }} is not known to be one state of its source."
+
       - alert: BastionNoRecentBackup
         expr: sum by (job) (increase(bastion_replica_backups_sent_total[1d])) == 0
         for: 2h

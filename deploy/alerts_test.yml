@@ -416,3 +416,27 @@ tests:
         exp_alerts:
           - exp_labels: {job: c, severity: ticket}
             exp_annotations: {summary: "The master of c has little time to spare. 'bastion top' shows who asks most."}
+
+  - interval: 1m # one mirror stalls, the runner of another dies, and a third is never whole
+    input_series:
+      - {series: 'bastion_mirror_confirmed_timestamp_seconds{job="m", instance="a", path="/stalled"}', values: 0+60x20 1200x39}
+      - {series: 'bastion_mirror_confirmed_timestamp_seconds{job="m", instance="b", path="/dead"}', values: 0+60x20 stale}
+      - {series: 'bastion_mirror_confirmed_timestamp_seconds{job="m", instance="b", path="/well"}', values: 0+60x20 stale}
+      - {series: 'bastion_mirror_confirmed_timestamp_seconds{job="m", instance="c", path="/well"}', values: 0+60x60}
+      - {series: 'bastion_mirror_whole{job="m", instance="c", path="/well"}', values: 1x60}
+      - {series: 'bastion_mirror_whole{job="m", instance="d", path="/new"}', values: _x20 0x39}
+    alert_rule_test:
+      - {alertname: BastionMirrorLagging, eval_time: 20m}
+      - {alertname: BastionMirrorNotWhole, eval_time: 20m}
+      - alertname: BastionMirrorLagging
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {job: m, path: /stalled, severity: ticket}
+            exp_annotations: {summary: "The mirror of /stalled in m is over a minute behind its source."}
+          - exp_labels: {job: m, path: /dead, severity: ticket}
+            exp_annotations: {summary: "The mirror of /dead in m is over a minute behind its source."}
+      - alertname: BastionMirrorNotWhole
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {job: m, path: /new, severity: ticket}
+            exp_annotations: {summary: "The mirror of /new in m is not known to be one state of its source."}

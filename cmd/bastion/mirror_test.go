@@ -8,6 +8,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/go-zookeeper/zk"
+
 	"github.com/tallowmere/bastion/internal/test/expect"
 )
 
@@ -58,10 +60,37 @@ func TestMirrorGoesBackWithARestoredSource(t *testing.T) {
 
 	source.dev.signal(syscall.SIGTERM)
 	source.dev.wantExit(0)
-	replica := []string{"--cell-name", "restored", "--name", "r1", "--members", "r1=" + source.Cell, "--data", data}
-	start(t, append([]string{"bastion", "restore", backup, "--replace", "--incarnation", "1"}, replica...)...).wantExit(0)
-	start(t, append([]string{"bastion", "serve"}, replica...)...)
-	destination.awaitCopy("saved")
+	for _, incarnation := range []string{"1", "2"} { // the second knows nothing of the first
+		replica := []string{"--cell-name", "restored" + incarnation, "--name", "r1", "--members", "r1=" + source.Cell, "--data", data + incarnation}
+		start(t, append([]string{"bastion", "restore", backup, "--replace", "--incarnation", incarnation}, replica...)...).wantExit(0)
+		restored := start(t, append([]string{"bastion", "serve"}, replica...)...)
+		destination.awaitCopy("saved")
+		if incarnation == "1" {
+			source.bastion("put", "/global/f", "lost again").wantExit(0)
+			destination.awaitCopy("lost again")
+		}
+		restored.signal(syscall.SIGTERM)
+		restored.wantExit(0)
+	}
+}
+
+func TestMirrorOfOrIntoZooKeepersNodesIsRefused(t *testing.T) {
+	t.Parallel()
+	withPort, other := startCell(t, "--zookeeper"), startCell(t)
+	early := other.bastion("mirror", "run", "/zookeeper", "--from", withPort.Cell)
+	early.stderr.await(t, "keeping the mirror")
+	conn := connectAsAlice(t, withPort.ZooKeeper)
+	must(conn.Create("/a", nil, 0, zk.WorldACL(zk.PermAll)))
+	early.wantFailure(2, "ZooKeeper's nodes in the source")
+	other.bastion("rm", "/zookeeper~mirror").wantExit(0)
+	for _, path := range []string{"/zookeeper", "/zookeeper/a", "/zookeeper/a/absent"} {
+		other.bastion("mirror", "run", path, "--from", withPort.Cell).wantFailure(2, "ZooKeeper's nodes in the source")
+		withPort.bastion("mirror", "run", path, "--from", other.Cell).wantFailure(2, "ZooKeeper's nodes in the destination")
+	}
+
+	other.bastion("mirror", "run", "/global/f", "--from", withPort.Cell).stderr.await(t, "keeping the mirror") // a plain file is no node
+	withPort.bastion("put", "/global/f", "plain").wantExit(0)
+	other.awaitCopy("plain")
 }
 
 func (c *cell) awaitCopy(want string) {

@@ -12,7 +12,9 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/bastiontest"
 	"github.com/tallowmere/bastion/internal/front/metrics"
+	"github.com/tallowmere/bastion/internal/ops/mirror"
 	"github.com/tallowmere/bastion/internal/server/replica"
 	"github.com/tallowmere/bastion/internal/test/testcell"
 )
@@ -86,6 +88,21 @@ func scrapeWithPeers(t *testing.T) string {
 	return ""
 }
 
+// scrapeMirror returns the metrics of a mirror's runner.
+func scrapeMirror(t *testing.T) string {
+	cell := bastiontest.Start(t)
+	c := cell.Dial()
+	_, err := c.Write(cell.Context(), mirror.RecordPath("/m"), []byte(`{"state": "following", "confirmed": "2026-01-01T00:00:00Z"}`))
+	must(t, err)
+	for ; ; must(t, cell.Context().Err()) {
+		w := httptest.NewRecorder()
+		metrics.MirrorHandler(c, "/m").ServeHTTP(w, httptest.NewRequest(http.MethodGet, "/metrics", nil))
+		if hasLine(w.Body.String(), `bastion_mirror_whole{path="/m"} 1`) {
+			return w.Body.String()
+		}
+	}
+}
+
 func TestMetricsCountWhatWasDone(t *testing.T) {
 	scrapeAfterWork(t,
 		"master_change_seconds_count 4", `master_change_cachers_seconds_bucket{le="+Inf"} 4`, "master_reads_total 3",
@@ -96,7 +113,7 @@ func TestMetricsCountWhatWasDone(t *testing.T) {
 }
 
 func TestAlertsAndDocumentsNameOnlyRealMetrics(t *testing.T) {
-	exported := scrapeAfterWork(t, "has_master 1", "replica_elections_won_total 1", `zone_loss_survivable{zone_lost="east"} 0`, "tenant_share{") + scrapeWithPeers(t)
+	exported := scrapeAfterWork(t, "has_master 1", "replica_elections_won_total 1", `zone_loss_survivable{zone_lost="east"} 0`, "tenant_share{") + scrapeWithPeers(t) + scrapeMirror(t)
 	names := regexp.MustCompile(`bastion_\w+`)
 	for _, file := range []string{"deploy/alerts.yml", "deploy/dashboard.json", "deploy/README.md", "docs/operations.md"} {
 		text, err := os.ReadFile("../../../" + file)

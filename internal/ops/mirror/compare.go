@@ -29,6 +29,9 @@ func compare(ctx context.Context, source *bastion.Client, w *writer, have bastio
 	if want.Unreadable > 0 {
 		return 0, pb.Errorf(pb.Code_PERMISSION, "the runner may not read some of %s in the source, so a copy would lack that; let it, or mirror a smaller subtree", w.root)
 	}
+	if err := checkOutsideMount(ctx, source, "source", w.root); err != nil {
+		return 0, err
+	}
 	w.record.State = Copying
 	if err := w.flush(ctx); err != nil {
 		return 0, err

@@ -53,6 +53,9 @@ func stream(ctx context.Context, running *sync.WaitGroup, c *bastion.Client, at 
 	running.Go(func() {
 		for wait := false; ; wait = true { // only a call that does not wait is sure to be judged by the rights of the present
 			p, err := nextPage(ctx, c, at, wait)
+			if err == nil && !at.statOnly && p.createsFileAt(at.root) {
+				err = checkOutsideMount(ctx, c, "source", at.root)
+			}
 			p.err = err
 			select {
 			case pages <- p:

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/address"
 	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -36,6 +37,8 @@ type Record struct {
 	State    State  `json:"state"`
 	Source   string `json:"source"` // the id of its cell
 	Revision uint64 `json:"revision"`
+	// LastingID is set if the source is a restored cell. Unlike Source, it is known to a later restore of an older backup.
+	LastingID string `json:"lasting_id,omitempty"`
 	// Confirmed is when the copy was last known to have all the source's changes, to within a second, by a runner's clock.
 	Confirmed time.Time `json:"confirmed,omitzero"`
 	// Digest is a sum over the nodes as the runners have left them. By it the next one finds what another has changed unnoticed.
@@ -87,6 +90,18 @@ func readRecord(ctx context.Context, c *bastion.Client, root string) (Record, er
 		return Record{}, pb.Errorf(pb.Code_INVALID, "%s is not the record of a mirror, or is a later release's", RecordPath(root))
 	}
 	return r, nil
+}
+
+// isFrom reports whether a server's cell is the copy's source, or has taken its place.
+func (r Record) isFrom(cell *pb.Welcome) bool {
+	return address.Identity(r.Source).IsIDOf(cell) || address.Identity(r.LastingID).IsIDOf(cell)
+}
+
+func (r *Record) setSource(cell *pb.Welcome) {
+	r.Source, r.LastingID = pb.CellID(cell.CellId), ""
+	if id := address.LastingID(cell); id != cell.CellId {
+		r.LastingID = pb.CellID(id)
+	}
 }
 
 // write returns the step that replaces the record as it was read or last written.

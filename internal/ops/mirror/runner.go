@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,7 +10,6 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion"
-	"github.com/tallowmere/bastion/internal/address"
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -82,6 +82,9 @@ func (r Runner) takeTurn(ctx context.Context, source *bastion.Client, cell *pb.W
 	if err != nil {
 		return err
 	}
+	if err := cmp.Or(checkOutsideMount(ctx, source, "source", r.Root), checkOutsideMount(ctx, destination, "destination", r.Root)); err != nil {
+		return err
+	}
 	if _, _, err := r.inspect(ctx, destination, cell); err != nil { // before the lock leaves a file, or keeps us waiting
 		return err
 	}
@@ -110,7 +113,7 @@ func (r Runner) inspect(ctx context.Context, destination *bastion.Client, source
 		return record, nodes, pb.Errorf(pb.Code_INVALID, "--from and --cell lead to the same cell")
 	case record.State == Promoted:
 		return record, nodes, pb.Errorf(pb.Code_EXISTS, "%s has been promoted, and is a mirror no more", r.Root)
-	case record.State != "" && !address.Identity(record.Source).IsIDOf(source): // mutant:mirror-source
+	case record.State != "" && !record.isFrom(source): // mutant:mirror-source
 		return record, nodes, pb.Errorf(pb.Code_INVALID, "%s is a copy from cell %s, and --from leads to cell %s", r.Root, record.Source, pb.CellID(source.CellId))
 	}
 	if nodes, err = destination.ReadTree(ctx, r.Root, bastion.WithoutContents()); err != nil {
@@ -144,7 +147,7 @@ func (r Runner) keep(ctx context.Context, source *bastion.Client, cell *pb.Welco
 			hasOtherACL = hasOtherACL || f.ACL != r.ACL
 		}
 	}
-	w.record.Source = pb.CellID(cell.CellId)
+	w.record.setSource(cell)
 	wholeFrom := record.Revision
 	isAltered := record.Digest != w.record.Digest // mutant:mirror-digest
 	isRestored := record.Source != w.record.Source
