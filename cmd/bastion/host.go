@@ -38,6 +38,7 @@ type host struct {
 	creds    *trust.Credentials // nil in the clear
 
 	zooKeeper, zooKeeperMount string
+	plain                     plainFlags
 }
 
 func (g *globals) newHost(cmd *cobra.Command) *host {
@@ -93,7 +94,7 @@ func (h *host) runOnce(stopped context.Context, title string, start func(fail fu
 	if err != nil {
 		return err
 	}
-	zooKeeperPort, err := h.listenForZooKeeper()
+	zooKeeperPorts, err := h.listenForZooKeeper()
 	if err != nil {
 		return err
 	}
@@ -102,7 +103,7 @@ func (h *host) runOnce(stopped context.Context, title string, start func(fail fu
 		return err
 	}
 	h.out.logger().Info("started "+title, "listen", s.Addr(), "http", h.http, "tls", h.creds != nil)
-	stopZooKeeper := h.serveZooKeeper(zooKeeperPort, s)
+	stopZooKeeper := h.serveZooKeeper(zooKeeperPorts, s)
 	forget := context.AfterFunc(stopped, func() {
 		stopZooKeeper()
 		if p, ok := s.(interface{ Drain() }); ok {

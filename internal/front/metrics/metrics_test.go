@@ -128,7 +128,7 @@ func TestAlertsAndDocumentsNameOnlyRealMetrics(t *testing.T) {
 
 func TestPromtoolAcceptsTheMetricsAndTheAlerts(t *testing.T) {
 	promtool := testcell.Tool(t, "promtool")
-	for _, command := range []string{"check metrics", "check rules alerts.yml", "test rules alerts_test.yml"} {
+	for _, command := range []string{"check metrics", "check rules alerts.yml", "test rules alerts_test.yml", "check config --syntax-only discovery.yaml"} {
 		cmd := exec.Command(promtool, strings.Fields(command)...)
 		if cmd.Dir = "../../../deploy"; command == "check metrics" {
 			cmd.Stdin = strings.NewReader(scrapeAfterWork(t, "has_master 1"))

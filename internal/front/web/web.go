@@ -135,6 +135,10 @@ func (p Port) handler() http.Handler {
 			files.ServeHTTP(w, r)
 			return
 		}
+		if strings.HasPrefix(r.URL.Path, discoveryPrefix+"/") {
+			files.serveDiscovery(w, r)
+			return
+		}
 		if !isPage(r.URL.Path) || caller.ChargeRequests(r.Context(), pageRequests) {
 			mux.ServeHTTP(w, r)
 		}

@@ -59,13 +59,13 @@ type client struct {
 	isSlowToSend, isSlowToRead bool
 }
 
-// serve reads one connection to its end.
-func (p *port) serve(ctx context.Context, nc net.Conn) {
+// serve reads one connection to its end. Its caller is uncertified unless TLS says who it is.
+func (p *port) serve(ctx context.Context, nc net.Conn, uncertified *pb.Principal) {
 	defer nc.Close()
 	defer context.AfterFunc(ctx, func() { _ = nc.Close() })()
 	first, ok := p.readFirst(nc)
 	peer := trust.PeerOf(nc)
-	hello := &pb.Hello{Principal: cmp.Or(peer, wire.Anonymous)}
+	hello := &pb.Hello{Principal: cmp.Or(peer, uncertified)}
 	gate := p.Server.Gate()
 	if !ok || gate.Admit(nc, hello) != nil || nc.SetDeadline(time.Time{}) != nil {
 		return

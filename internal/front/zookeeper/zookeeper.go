@@ -38,6 +38,7 @@ type Config struct {
 	Mount  string // the cell's path for ZooKeeper's root
 	// Credentials put every connection in TLS. Without them the port runs in the clear.
 	Credentials *trust.Credentials
+	Plain       *Plain // a second listener, beside one in TLS
 	Logger      *slog.Logger
 }
 
@@ -53,31 +54,45 @@ type port struct {
 	figures   atomic.Pointer[figures] // at most a second old
 }
 
-// Serve answers at l until ctx ends. Then it closes l and every connection, and waits for them.
+// Serve answers at l, and at cfg.Plain, until ctx ends. Either may be nil. Then it closes them and every connection, and waits for those.
 func Serve(ctx context.Context, l net.Listener, cfg Config) {
 	p := &port{Config: cfg, inbox: inbox{wake: make(chan struct{}, 1)}, duty: fair.NewDutyCycle(restFactor), startedAt: time.Now()}
 	p.room = newRoom(cfg.Server.Budget().ZooKeeperQueue())
-	l = cfg.Credentials.Listener(cfg.Server.Gate().Listener(l), trust.Port{Log: cfg.Logger})
-	defer context.AfterFunc(ctx, func() { _ = l.Close() })()
-
 	loop := newLoop(p)
+
 	var readers sync.WaitGroup
+	if l != nil {
+		l = cfg.Credentials.Listener(cfg.Server.Gate().Listener(l), trust.Port{Log: cfg.Logger})
+		readers.Go(func() { accept(ctx, l, &readers, func(nc net.Conn) { p.serve(ctx, nc, wire.Anonymous) }) })
+	}
+	if cfg.Plain != nil {
+		plain, review := listenPlain(ctx, *cfg.Plain, cfg.Logger)
+		readers.Go(review)
+		readers.Go(func() {
+			accept(ctx, cfg.Server.Gate().Listener(plain), &readers, func(nc net.Conn) { p.serve(*plain.valid.Load(), nc, plain.As.Principal()) })
+		})
+	}
 	unread, allRead := context.WithCancel(context.Background())
 	go func() {
-		defer allRead()
-		defer readers.Wait()
-		for {
-			switch nc, err := l.Accept(); {
-			case errors.Is(err, net.ErrClosed):
-				return
-			case err != nil:
-				clock.Sleep(ctx, zk.TickEvery) // out of descriptors: some will come free
-			default:
-				readers.Go(func() { p.serve(ctx, nc) })
-			}
-		}
+		readers.Wait()
+		allRead()
 	}()
 	loop.run(unread)
+}
+
+// accept gives each connection a goroutine among readers, until ctx ends.
+func accept(ctx context.Context, l net.Listener, readers *sync.WaitGroup, serve func(net.Conn)) {
+	defer context.AfterFunc(ctx, func() { _ = l.Close() })()
+	for {
+		switch nc, err := l.Accept(); {
+		case errors.Is(err, net.ErrClosed):
+			return
+		case err != nil:
+			clock.Sleep(ctx, zk.TickEvery) // out of descriptors: some will come free
+		default:
+			readers.Go(func() { serve(nc) })
+		}
+	}
 }
 
 func nonce() uint64 {
