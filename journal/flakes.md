@@ -243,7 +243,7 @@ the tests of terminals killed only their shell, and left `bastion lock` dialling
 
 `TestABarrierCountsNobodyWhoHasGone` once lost an idle session with a lease of 3 s, under the race detector, while three public packages ran. It passed in the next two runs of its package. **The cause is not known.**
 We guessed starvation: as 23 cells start in one process, 40% of its time goes on the kernel's flushing of TLBs, and the package takes 147 to 226 s of CPU, before and after the master's stages alike.
-But in one later run beside two other packages, a sleeping goroutine was never over 0.4 s late. So the packages still run three at a time.
+But in one later run beside two other packages, a sleeping goroutine was never over 0.4 s late. [Later](#the-public-packages-all-at-once-on-a-busy-host) fewer were run at once.
 
 ## A restarted follower that answered no `PUT` for 58 s
 

@@ -26,3 +26,14 @@ Those in the cores are deterministic, and still block. Three tests that timing c
 `TestKnownIssueChangesQueueForAsLongAsTheMasterIsFull` had a fake master, which no rebuild could have changed. It now overloads real processes.
 A first version measured the cell with 256 callers in a closed loop, and then offered three times that. The loop saw 423 changes a second of a cell that then
 made 1,270, so the bug did not show in two runs of five. It now offers, in each second, three times the best second so far, and showed the bug in six runs of six, on 2 and on 32 cores.
+
+## One program for most mutants
+
+By cell version 8 there were nearly 900 mutants, and each was compiled apart: at ten seconds each that is two and a half hours of CPU, and it filled Go's cache with tens of gigabytes just before the tests that keep time.
+Now the overlay gives each mutated function a broken copy, and a first statement that calls the copy if the environment names that mutant. So a package is compiled once. The control is the same program with no mutant on.
+A mutant is still built apart if it changes something outside a function's body, or if its catcher is a test of the command, which gives the program an environment of its own.
+
+All were caught, in 21 minutes of CPU and four and a half of waiting, on eight shared cores. What is left is mostly catchers that wait out their deadlines.
+
+- To put the broken body in a block of the same function would have changed what `:=` means beside parameters and named results. Hence the copy.
+- To name the mutant by the program's path, so that it reached every child, missed more mutants than the environment did. We did not find out why.

@@ -26,8 +26,10 @@ type catcher struct{ pkg, test string }
 
 func script(name string) catcher { return catcher{"master", "TestScripts/" + name} }
 
+const commandPackage = "../cmd/bastion"
+
 // command is a test of the bastion program itself.
-func command(test string) catcher { return catcher{"../cmd/bastion", test} }
+func command(test string) catcher { return catcher{commandPackage, test} }
 
 // packageDir returns the path from the repository's root of a package in internal. A
 // package in one of the groups, such as core or server, is named without its group.
@@ -71,12 +73,13 @@ func (c catcher) run(t *testing.T, flags ...string) (outcome, string) {
 	return c.runIn(t, program)
 }
 
-func (c catcher) runIn(t *testing.T, program string) (outcome, string) {
+func (c catcher) runIn(t *testing.T, program string, env ...string) (outcome, string) {
 	t.Helper()
 	only := "-test.run=^" + strings.ReplaceAll(c.test, "/", "$/^") + "$"
 	cmd := exec.CommandContext(t.Context(), "go", "tool", "test2json", program, only, "-test.v=test2json", "-test.paniconexit0", hangsAfter)
 	var said strings.Builder
 	cmd.Dir, cmd.Stderr = path.Join(repository, packageDir(c.pkg)), &said
+	cmd.Env = append(cmd.Environ(), env...)
 	events, err := cmd.Output()
 	if len(events) == 0 {
 		t.Fatalf("%v: %v\n%s", cmd, err, &said)
@@ -101,19 +104,24 @@ func (c catcher) runIn(t *testing.T, program string) (outcome, string) {
 	return result, said.String()
 }
 
-// unbrokenRuns are those with no mutation. Each package is compiled once, and each catcher is run once.
-type unbrokenRuns struct {
-	dir               string
-	programs, results sync.Map
+// sharedPrograms have every mutant that can be switched on. Each package is compiled once.
+type sharedPrograms struct {
+	dir, overlay       string
+	programs, unbroken sync.Map
 }
 
-func (u *unbrokenRuns) run(t *testing.T, c catcher) (outcome, string) {
-	program := path.Join(u.dir, packageDir(c.pkg)+".test")
-	compiled, _ := u.programs.LoadOrStore(program, sync.OnceValue(func() error { return compile(c.pkg, program) }))
+func (s *sharedPrograms) run(t *testing.T, c catcher, mutant int) (outcome, string) {
+	program := path.Join(s.dir, packageDir(c.pkg)+".test")
+	compiled, _ := s.programs.LoadOrStore(program, sync.OnceValue(func() error { return compile(c.pkg, program, s.overlay) }))
 	if err := compiled.(func() error)(); err != nil {
 		return unbuilt, err.Error()
 	}
-	result, _ := u.results.LoadOrStore(c, sync.OnceValues(func() (outcome, string) { return c.runIn(t, program) }))
+	return c.runIn(t, program, fmt.Sprint(switchVariable, "=", mutant))
+}
+
+// runUnbroken runs each catcher only once, with no mutant switched on.
+func (s *sharedPrograms) runUnbroken(t *testing.T, c catcher) (outcome, string) {
+	result, _ := s.unbroken.LoadOrStore(c, sync.OnceValues(func() (outcome, string) { return s.run(t, c, noMutant) }))
 	return result.(func() (outcome, string))()
 }
 

@@ -140,23 +140,30 @@ func editInFileOf(marker, old, instead string) mutation {
 	}}
 }
 
-// overlayFlag returns the flag with which the go command makes the mutations. It is good until the test ends.
-func overlayFlag(t *testing.T, mutations ...mutation) string {
+// locate returns a mutation's line, and its patch there.
+func locate(t *testing.T, m mutation) (site, overlay.Patch) {
 	t.Helper()
 	found, err := sites()
 	if err != nil {
 		t.Fatal(err)
 	}
+	s, ok := found[m.marker]
+	if !ok {
+		t.Fatalf("no line has the marker %s: put it where its rule is now kept", m.marker)
+	}
+	patch, err := m.patch(s)
+	if err != nil {
+		t.Fatalf("%s, in %s: %v", m.marker, s.file, err)
+	}
+	return s, patch
+}
+
+// overlayFlag returns the flag with which the go command makes the mutations. It is good until the test ends.
+func overlayFlag(t *testing.T, mutations ...mutation) string {
+	t.Helper()
 	var patches []overlay.Patch
 	for _, m := range mutations {
-		s, ok := found[m.marker]
-		if !ok {
-			t.Fatalf("no line has the marker %s: put it where its rule is now kept", m.marker)
-		}
-		patch, err := m.patch(s)
-		if err != nil {
-			t.Fatalf("%s, in %s: %v", m.marker, s.file, err)
-		}
+		_, patch := locate(t, m)
 		patches = append(patches, patch)
 	}
 	return overlay.Flag(t, repository, patches...)

@@ -38,7 +38,7 @@ func (m mutant) name() string { return m.rule + "/" + m.what }
 
 func optIn(t *testing.T) {
 	if !*build {
-		t.Skip("this compiles a program for each mutant: run make mutants")
+		t.Skip("this runs a test for each mutant: run make mutants")
 	}
 }
 
@@ -55,14 +55,22 @@ func TestTableIsCurrent(t *testing.T) {
 
 func TestMutantsAreCaught(t *testing.T) {
 	optIn(t)
-	unbroken := unbrokenRuns{dir: t.TempDir()}
-	for _, m := range table {
+	switches, isSwitched := switchedOverlay(t, table)
+	shared := sharedPrograms{dir: t.TempDir(), overlay: switches}
+	runBroken := func(t *testing.T, i int) (outcome, string) {
+		if isSwitched[i] {
+			return shared.run(t, table[i].catcher, i)
+		}
+		t.Log("it is built apart")
+		return table[i].catcher.run(t, overlayFlag(t, table[i].mutation))
+	}
+	for i, m := range table {
 		t.Run(m.name(), func(t *testing.T) {
 			t.Parallel()
-			if got, said := unbroken.run(t, m.catcher); got != passed {
+			if got, said := shared.runUnbroken(t, m.catcher); got != passed {
 				t.Fatalf("with nothing broken, %s %s, and so shows nothing:\n%s", m.catcher.test, got, said)
 			}
-			switch got, said := m.catcher.run(t, overlayFlag(t, m.mutation)); got {
+			switch got, said := runBroken(t, i); got {
 			case failed:
 				t.Logf("caught:\n%s", said)
 			case passed:
