@@ -68,6 +68,7 @@ func TestConsumersSeldomClaimTheSameItem(t *testing.T) {
 }
 
 var queueCell = flag.String("queue.cell", "", "the cell on which BenchmarkConsumers runs")
+var queueDelay = flag.Duration("queue.delay", 0, "added to each request of BenchmarkConsumers, so that a small machine's cores are not the limit")
 
 // Each iteration is an item that is taken and done. All are put beforehand.
 func BenchmarkConsumers(b *testing.B) {
@@ -77,9 +78,15 @@ func BenchmarkConsumers(b *testing.B) {
 	for _, consumers := range []int{1, 16, 64} {
 		b.Run(fmt.Sprint(consumers), func(b *testing.B) {
 			ctx, path := b.Context(), fmt.Sprint("/queue-", time.Now().UnixNano())
+			var claims atomic.Int64
+			note := func(sent []byte) {
+				claims.Add(int64(bytes.Count(sent, []byte("+taken"))))
+				time.Sleep(*queueDelay)
+			}
+			var link tap
 			queues := make([]coord.Queue, consumers)
 			for i := range queues {
-				queues[i] = coord.Queue{Client: expect.That(bastion.Dial(ctx, *queueCell)).OK(b), Dir: path}
+				queues[i] = coord.Queue{Client: expect.That(bastion.Dial(ctx, *queueCell, bastion.WithDialer(link.dial))).OK(b), Dir: path}
 				defer queues[i].Client.Close()
 			}
 			shareOut := func(work func(coord.Queue) error) {
@@ -97,6 +104,7 @@ func BenchmarkConsumers(b *testing.B) {
 				all.Wait()
 			}
 			shareOut(func(q coord.Queue) error { _, err := q.Put(ctx, nil); return err })
+			link.beforeWrite.Store(&note)
 			b.ResetTimer()
 			shareOut(func(q coord.Queue) error {
 				item, err := q.Take(ctx)
@@ -107,6 +115,7 @@ func BenchmarkConsumers(b *testing.B) {
 			})
 			b.StopTimer()
 			b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "items/s")
+			b.ReportMetric(float64(claims.Load())/float64(b.N)-2, "claims/item") // Done names the file twice
 		})
 	}
 }

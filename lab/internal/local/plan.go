@@ -28,8 +28,9 @@ const (
 	peerShare = 0.6
 	// changesPerProxy, in a second, keeps a proxy from being what is measured.
 	changesPerProxy = 40_000
-	// fetchesPerProcess, in a second, does the same for a proxy and for a driver, whatever the system.
-	fetchesPerProcess = 100_000
+	fetchesPerProxy = 100_000
+	// fetchesPerShard does the same for a driver, whatever the system.
+	fetchesPerShard = 40_000
 	// peerSessionsPerShard is low because the peers' clients are heavy, and all
 	// those of a process wait for its garbage to be collected.
 	peerSessionsPerShard = 4_000
@@ -77,7 +78,7 @@ func (r *run) plan() (err error) {
 		r.Proxies = proxiesFor(r.w, room)
 	}
 	if r.Shards == Enough {
-		r.Shards = max(shardsFor(r.w, room), processesForFetches(r.w))
+		r.Shards = max(shardsFor(r.w, room), processesForFetches(r.w, fetchesPerShard))
 		if r.System.Traits().PeerClients() {
 			r.Shards = max(r.Shards, int(math.Ceil(connections(r.w)/min(room, peerSessionsPerShard))))
 		}
@@ -137,7 +138,7 @@ func proxiesFor(w *workload.Workload, room float64) int {
 		changes += g.Rate(workload.Write, workload.CAS, workload.Delete)
 	}
 	needed := int(math.Ceil(max(connections(w)*imbalance/room, changes/changesPerProxy)))
-	needed = max(needed, processesForFetches(w))
+	needed = max(needed, processesForFetches(w, fetchesPerProxy))
 	if w.Has(workload.LoseZone) {
 		needed = max(needed, 2) // with the spare, one in each zone
 	}
@@ -145,12 +146,12 @@ func proxiesFor(w *workload.Workload, room float64) int {
 	return needed + max(atOnce, 1, min(inAll, needed))
 }
 
-func processesForFetches(w *workload.Workload) int {
+func processesForFetches(w *workload.Workload, each float64) int {
 	fetches := 0.0
 	for _, g := range w.Groups {
 		fetches += g.Rate(workload.Fetch)
 	}
-	return int(math.Ceil(fetches / fetchesPerProcess))
+	return int(math.Ceil(fetches / each))
 }
 
 // proxiesStruck returns how many proxies the events strike, and the most at one time.
