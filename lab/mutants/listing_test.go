@@ -12,7 +12,7 @@ var listingMutants = []mutant{
 	{"changes", "a proxy caches them", catcher{"relay", "TestACachedListingIsOfferedOnlyWhereItWillDo"},
 		never("changes-put")},
 	{"changes", "a proxy gives a packed listing to a client that cannot read it", catcher{"relay", "TestACachedListingIsOfferedOnlyWhereItWillDo"},
-		edit("changes-get", " || c.answer.Listing != nil && !r.Packed", "")},
+		edit("changes-get", " || (c.answer.Listing != nil) != r.Packed", "")},
 	{"changes", "a client makes them to another version", catcher{"session", "TestChangesThatDoNotFitAreNotBelieved"},
 		edit("changes-extended", " || p.Since != next.version", "")},
 	{"changes", "the beginning of a listing is a hit", catcher{"session", "TestListingsAreExactWhateverChangesBetweenTheirPages"},

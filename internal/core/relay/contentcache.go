@@ -46,8 +46,8 @@ func (s *contentCache) get(r *pb.Read) *pb.Answer {
 		return nil // the master can send just the changes
 	}
 	c := s.find(r.Name)
-	if c == nil || c.answer.Listing != nil && !r.Packed { // mutant:changes-get
-		return nil
+	if c == nil || (c.answer.Listing != nil) != r.Packed { // mutant:changes-get
+		return nil // a caller can take only the form of listing that it asks for
 	}
 	return c.answer
 }
@@ -108,12 +108,12 @@ func (s *contentCache) put(r *pb.Read, a *pb.Answer) {
 	s.add(r.Name, c)
 }
 
-// replaces reports whether an answer is newer than the old one, or will do for more callers: all can take a plain listing.
+// replaces reports whether an answer is newer than the old one, or will do for more callers: the libraries all ask for packed listings.
 func replaces(a, old *pb.Answer) bool {
 	if a.Version != old.Version {
 		return a.Version > old.Version
 	}
-	return a.Listing == nil && old.Listing != nil
+	return a.Listing != nil && old.Listing == nil
 }
 
 // A cacheCheck holds the cached answers that one batch of the master's calls for to their checksums, each only once (S4).

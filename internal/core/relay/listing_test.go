@@ -15,11 +15,15 @@ func TestACachedListingIsOfferedOnlyWhereItWillDo(t *testing.T) {
 		read    *pb.Read
 		want    *pb.Answer
 	}{
-		"changes, to a first read":         {[]*pb.Answer{changes}, &pb.Read{Packed: true}, nil},
-		"a page, to a first read":          {[]*pb.Answer{packed}, &pb.Read{Packed: true}, packed},
-		"a page, to a read of changes":     {[]*pb.Answer{packed}, &pb.Read{Packed: true, Known: 1}, nil},
-		"a packed page, to a plain read":   {[]*pb.Answer{packed}, &pb.Read{}, nil},
-		"both kinds of page, to that read": {[]*pb.Answer{packed, plain}, &pb.Read{}, plain},
+		"changes, to a first read":            {[]*pb.Answer{changes}, &pb.Read{Packed: true}, nil},
+		"a page, to a first read":             {[]*pb.Answer{packed}, &pb.Read{Packed: true}, packed},
+		"a page, to a read of changes":        {[]*pb.Answer{packed}, &pb.Read{Packed: true, Known: 1}, nil},
+		"a packed page, to a plain read":      {[]*pb.Answer{packed}, &pb.Read{}, nil},
+		"a plain page, to a plain read":       {[]*pb.Answer{plain}, &pb.Read{}, plain},
+		"a plain page, to a packed read":      {[]*pb.Answer{plain}, &pb.Read{Packed: true}, nil},
+		"a plain page and then a packed":      {[]*pb.Answer{plain, packed}, &pb.Read{Packed: true}, packed},
+		"a packed page and then a plain":      {[]*pb.Answer{packed, plain}, &pb.Read{Packed: true}, packed},
+		"both kinds of page, to a plain read": {[]*pb.Answer{packed, plain}, &pb.Read{}, nil},
 	} {
 		w := newRecorder(1)
 		w.announce("r1", 1)
