@@ -6,10 +6,8 @@ package guard
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -73,37 +71,6 @@ func (c cgroup) write(file, text string) error {
 	}
 	_, err = f.WriteString(text)
 	return errors.Join(err, f.Close())
-}
-
-// open returns the directory, for startInCgroup, or nil.
-func (c cgroup) open() *os.File {
-	dir, _ := os.Open(string(c)) // it fails for noCgroup too
-	return dir
-}
-
-// startInCgroup starts a process in the cgroup whose directory is open as dir. To move it there afterwards waits for
-// a grace period of the kernel's RCU, which is 10 to 30 ms. It returns false, and leaves no process, if the kernel
-// or a filter of system calls will not have that.
-func startInCgroup(cmd *exec.Cmd, dir int) bool {
-	cmd.SysProcAttr.UseCgroupFD, cmd.SysProcAttr.CgroupFD = true, dir
-	if cmd.Start() != nil {
-		return false
-	}
-	// Some kernels kill such a child before its exec, if its parent's cgroup has ever been killed. Start does not notice.
-	if _, err := os.Readlink(fmt.Sprintf("/proc/%d/exe", cmd.Process.Pid)); err != nil {
-		_ = cmd.Process.Kill()
-		_ = cmd.Wait()
-		return false
-	}
-	return true
-}
-
-// join moves a process to c, unless it was started there.
-func (c cgroup) join(pid int) error {
-	if slices.Contains(c.members(), pid) {
-		return nil
-	}
-	return c.add(pid)
 }
 
 func (c cgroup) add(pid int) error { return c.write("cgroup.procs", strconv.Itoa(pid)) }

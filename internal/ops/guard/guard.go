@@ -154,11 +154,7 @@ func Run(client Session, cmd Command) (Result, error) {
 	if err != nil {
 		return Result{}, cannotStop(err)
 	}
-	files := sentry.forGuardian
-	if dir := c.open(); dir != nil {
-		files = append(files, dir)
-	}
-	link, guardian, err := startGuardian(cmd, files)
+	link, guardian, err := startGuardian(cmd, sentry.forGuardian)
 	if err != nil {
 		return Result{}, &StartError{statusCannotRun, fmt.Sprintf("starting the guardian process: %v", err)}
 	}
@@ -172,15 +168,15 @@ func Run(client Session, cmd Command) (Result, error) {
 	return h.supervise()
 }
 
-// startGuardian hands over some files (see inheritDescriptors), and closes our copies.
-func startGuardian(cmd Command, files []*os.File) (*link, *os.Process, error) {
+// startGuardian hands over the sentry's files, and closes our copies.
+func startGuardian(cmd Command, sentry []*os.File) (*link, *os.Process, error) {
 	ours, theirs, err := newLink()
 	if err != nil {
 		return nil, nil, err
 	}
 	defer syscall.Close(theirs)
 	descriptors := strconv.Itoa(theirs)
-	for _, file := range files {
+	for _, file := range sentry {
 		defer file.Close()
 		if _, err := unix.FcntlInt(file.Fd(), unix.F_SETFD, 0); err != nil {
 			ours.close()

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"slices"
 	"strconv"
 	"strings"
@@ -58,14 +57,10 @@ func runGuardian(args []string) error {
 	CatchSignals() // and drop them: a signal to every bastion process reaches the command through the holder
 	useSmallThreads()
 	g := &guardian{holder: openLink(fds[0])}
-	if len(fds) >= 3 {
+	if len(fds) == 3 {
 		g.sentry = sentryLink{timer: fds[1], pipe: fds[2]}
 	}
-	cgroupDir := 0
-	if len(fds) == 4 {
-		cgroupDir = fds[3]
-	}
-	if err := g.start(self, args[1:], cgroupDir); err != nil {
+	if err := g.start(self, args[1:]); err != nil {
 		g.report(report{Outcome: failure(err)})
 		return nil
 	}
@@ -76,7 +71,7 @@ func runGuardian(args []string) error {
 }
 
 // inheritDescriptors takes a list such as "3,5,6", and keeps them from the job.
-// The first is the link. The next two are the sentry's, and must be held until we die. A fourth is the directory of the job's cgroup.
+// The first is the link. Any others are the sentry's, and must be held until we die.
 func inheritDescriptors(list string) (fds []int, err error) {
 	for word := range strings.SplitSeq(list, ",") {
 		fd, err := strconv.Atoi(word)
@@ -129,8 +124,7 @@ type guardian struct {
 func (g *guardian) report(r report) { _ = g.holder.send(r) } // the holder's death shows when we read
 
 // start makes the command's process, which waits for a directive before it becomes the command (see launch).
-// cgroupDir is zero if the job has no cgroup.
-func (g *guardian) start(self, argv []string, cgroupDir int) error {
+func (g *guardian) start(self, argv []string) error {
 	var err error
 	if g.job, err = adoptOrphans(); err != nil {
 		return err
@@ -143,29 +137,16 @@ func (g *guardian) start(self, argv []string, cgroupDir int) error {
 		return err
 	}
 	defer syscall.Close(theirs)
-	cmd, err := startLauncher(slices.Concat(self, []string{launchArg, strconv.Itoa(theirs)}, argv), cgroupDir)
-	if err != nil {
+	cmd := selfCommand(slices.Concat(self, []string{launchArg, strconv.Itoa(theirs)}, argv))
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = os.Stdin, os.Stdout, os.Stderr
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	if err := cmd.Start(); err != nil {
 		return err
 	}
 	g.launcher, g.launched, g.group = ours, receive[*outcome](ours), group(cmd.Process.Pid)
 	g.job.setGroup(g.group)
 	markAsGuardian()
 	return g.tripwires.add(g.group, os.Getuid())
-}
-
-// startLauncher starts it in the job's cgroup if it can. Otherwise the holder will move it there.
-func startLauncher(argv []string, cgroupDir int) (*exec.Cmd, error) {
-	command := func() *exec.Cmd {
-		cmd := selfCommand(argv)
-		cmd.Stdin, cmd.Stdout, cmd.Stderr = os.Stdin, os.Stdout, os.Stderr
-		cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-		return cmd
-	}
-	if cmd := command(); cgroupDir != 0 && startInCgroup(cmd, cgroupDir) {
-		return cmd, nil
-	}
-	cmd := command()
-	return cmd, cmd.Start()
 }
 
 // watch follows directives and the clock until the job has ended or the holder has died.

@@ -157,7 +157,7 @@ func (h *holder) handle(r report) {
 // launch prepares the terminal for the command's process, and then lets it become the command.
 func (h *holder) launch(g group) {
 	joined := h.cgroup
-	if joined.join(int(g)) != nil {
+	if joined.add(int(g)) != nil {
 		joined = noCgroup
 	}
 	h.job.setCgroup(joined)

@@ -7,8 +7,6 @@ package guard
 import (
 	"cmp"
 	"errors"
-	"os"
-	"os/exec"
 	"syscall"
 	"time"
 
@@ -63,12 +61,9 @@ func (t *tree) setGroup(g group) { t.group = cmp.Or(g, t.group) }
 // lingers reports whether the group has orphans, which are not our children.
 func (t *tree) lingers() (lingers bool, evicted []int) { return !t.group.empty(), nil }
 
-func newCgroup() cgroup       { return noCgroup }
-func (cgroup) join(int) error { return errors.ErrUnsupported }
-func (cgroup) open() *os.File { return nil }
-func (cgroup) remove()        {}
-
-func startInCgroup(*exec.Cmd, int) bool { return false }
+func newCgroup() cgroup      { return noCgroup }
+func (cgroup) add(int) error { return errors.ErrUnsupported }
+func (cgroup) remove()       {}
 
 func newJobMark() mark { return noMark }
 func (mark) put(int)   {}
