@@ -312,6 +312,7 @@ A page is marked **superseded** where a later one replaced its design. Pages nam
 | [session-cost](session-cost.md) | what a hit, a KeepAlive and a login cost the Go client and the proxy |
 | [edge-cost](edge-cost.md) | where the cores of proxies and clients go, the floor of a frame, and why fan-out takes three |
 | [edge-at-size](edge-at-size.md) | why proxies collect less often, and nap only in a large cell; what else was tried at size |
+| [uncached-reads](uncached-reads.md) | `peak --reads` beside the peers, where a read's time goes, and proxies that keep the uncached answers that recur |
 | [peak-and-failover](peak-and-failover.md) | what left the coordinator for peak writes, and where the milliseconds of a failover go |
 | [write-path](write-path.md) | the stages of a write in the replicas, three small gains, seven designs that lost, and a narrow link traced |
 | [peak-limits](peak-limits.md) | the three limits on peak writes, and small changes that did not raise them |

@@ -84,3 +84,16 @@ and so to change the session, which [the client's design](python.md) rules out.
 - Remembering the last long number while decoding, since a node's revisions are often alike, gained a fifth in one run and nothing in the next.
 - `bastion lock` takes 90 ms to `etcdctl`'s 24, and holds the lock for 45 to its 9. It starts the program four times, to guard the job, and moves that to a cgroup.
 - `Acquire` at a gateway asks the master a second time, because the first reply may be an earlier call's. That is about an eighth of a lock and release.
+
+## The table again, for 0.8
+
+Every interface once more, in one run of 0.3 s for each figure on three busy cores, after [the changes to uncached reads](uncached-reads.md). Calls a second for one caller, where we were furthest behind a peer:
+
+| | Bastion | the peer | what is left |
+|---|---|---|---|
+| a tree of 10,000, by gRPC; in JSON | 15; 7 | etcd's Go client 45; its gateway 15 | By a profile of gRPC, about equal parts are the master's walk, the gateway's decoding and encoding, and the caller's decoding. A gateway's scans are not shared. |
+| `bastion lock` | 26 | 43 | [Two more starts of the program.](lock-start.md) |
+| a small read in Go | 1,628 | ZooKeeper 3,702; etcd 1,246 | ZooKeeper's may be stale. |
+| a write of 250 KiB in Go | 57 | etcd 168 | Not traced. It was level on the idle machine above, and gRPC made 93 in this run, so we suspect the shared disk. |
+
+Listings of 10,000 are no longer among them: 164 by gRPC against 83 for etcd's Go client, and 78 in JSON against 26.

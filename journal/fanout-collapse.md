@@ -106,3 +106,27 @@ We did find that a connection's queue kept a frame for good once it had outgrown
 | KeepAlives that ride on calls, and renewals on their answers | 4% of both | The master would be sent more of them. |
 | Registered sockets and batches in `io_uring` | under a tenth of a proxy's | It is a second way to do all I/O. |
 | P-256 for the key exchange | 72 µs against 97, measured, of a handshake's 550 | It is within the noise of a whole handshake. |
+
+## A watcher's CPU, beside etcd's
+
+3,000 watchers on one proxy, and ten publishes of 1 KiB a second apart, on three cores of a busy machine. Each figure is the CPU of a run less that of a run with no publishes, for each watcher and publish.
+The first row is the mean of three runs, whose differences were up to a tenth. The others are of one.
+
+| µs | proxy, or etcd's members | clients, with the lab | all | last watcher, ms |
+|---|---|---|---|---|
+| Bastion, with no other reads | 24 | 37 | **61** | 103 to 131 |
+| with `fanout`'s 4.3 reads a second for each watcher | 38 | 56 | **94** | 153 |
+| etcd, with no other reads, which would all be hits | 59 | 42 | **101** | 143 |
+| three frames in C, [as measured earlier](fanout-window.md) on such cores | | | 43 | |
+
+**So half of etcd's is 50 µs, and only 7 over the floor.** In like runs with reads, system calls were 64% of the proxy's time, and 40% of the clients'. Two packets in five are TCP's bare acknowledgements.
+The largest part that is ours to cut is the misses: 0.28 for each watcher, which cost a third of the whole. Notice is short at this size, so there are more of them than in `fanout`.
+
+The mark for reads is about misses too. By arithmetic the five healthy publishes make about 0.5% of `fanout`'s reads miss, and the 2.3 s for which the frozen cacher holds the sixth make 5%.
+So its p99 is a miss's wait while every client misses, at 130,000 a second.
+
+| | gain | |
+|---|---|---|
+| A client reads 1,536 bytes ahead, and not 512, so that the answer takes one `recvfrom` | none seen: its drivers took 2.01, 2.04 and 2.42 s against 2.24, 1.97 and 2.09 | built, and dropped |
+| A miss waits for its entry's long poll | up to that third | Not built. Answers are paced, for over a second in `region`, and a read would wait as long. |
+| While a silent cacher holds a write, the others get more notice, up to the end of its lease | nearly all of that 5% | Not built. It is a new rule for C12, and a cacher that woke early could no longer let the write go. |

@@ -29,7 +29,30 @@ Medians of 50 calls in ms, three runs of each alternately, on a quiet virtual ma
 The host withheld 17 s of CPU from the run that took 117, and under 1 s from each of the others. So the ratio is now 1.05 without a cgroup, and **1.8 with one, which misses the mark.**
 The two changes were timed singly only on a busy machine. There the first alone gave 59 against 71 ms in one run, and the second's gain was within the noise.
 
+## The move into the cgroup
+
+That is the difference between the first two rows, 14 to 33 ms on a quiet host. The guardian now starts the launcher in the cgroup, by `clone3` with `CLONE_INTO_CGROUP`.
+Filters of system calls often refuse that, so the holder still moves a launcher that it does not find there. What it finds decides whether the job can be frozen, as before.
+As we recall, some kernels kill such a child at once if its parent's cgroup has ever been killed. We could not make ours do that, but a launcher that dies before its exec is started again the old way.
+
+**We could not show the gain.** On the machine that we then had, with Linux 7.3, a move took 0.2 ms. We do not know whether that is the kernel, or others' moves that kept its lock ready.
+These are medians of 25 calls in ms, three times in turn, on three busy cores, with one member of etcd.
+
+| | |
+|---|---|
+| `fc794137` | 47, 48, 49 |
+| started in its cgroup | 46, 47, 57 |
+| with `BASTION_CGROUP=off` | 49, 44, 70 |
+| `bastion put` | 19, 19, 33 |
+| `etcdctl lock`, 3.4.16; 3.4.23 | 20, 23, 35; 22, 24, 37 |
+
+**So there the ratio is 2, and the mark is missed.** `etcdctl` was much quicker than in the first table, and we were not.
+
 ## What stands in the way
 
-The move into the cgroup: the difference between the first two rows, 14 to 33 ms on a quiet host. `clone3` with `CLONE_INTO_CGROUP` should avoid that wait.
-It was not built. Filters of system calls often refuse `clone3`, so the move would have to stay as a second way, in the code that decides whether a job can be frozen.
+By a trace, the holder, the guardian and the launcher start one after another, and each takes 10 to 14 ms on those cores to reach its own code. All else is about what `bastion put` takes.
+
+| not built | by arithmetic | why not |
+|---|---|---|
+| The holder starts the guardian before its own packages are initialized, and sends the sequencer later | about 28 ms, or 1.3 | Everybody who waits for a lock would keep four more processes, or must end them and start again. |
+| The guard does without `os/exec`, and so is initialized after 3 ms and not 5.5 | 5 ms less | It would still miss the mark. |

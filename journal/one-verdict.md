@@ -54,3 +54,18 @@ The logs do not say whether the loop or the whole process had stalled, so we men
 | If masters that were replaced for silence answer within 2 s, twice in a minute, the timeout becomes 400 ms, and then 800. | For a minute, a master that is really paused or cut off costs that long. One that is killed costs no more. |
 
 A simulated master that stalls for 600 ms of each second is now replaced for silence five times, and then no more.
+
+## What is left on a narrow link
+
+We narrowed four masters in turn to 6 MiB a second, under 1,000 writes of 4 KiB a second from 50 sessions, on three busy cores. That was one run, and these times are from the replicas' logs.
+
+| ms | | | | |
+|---|---|---|---|---|
+| the worst second's p99 | 383 | 323 | 255 | 262 |
+| from the resignation to the next master's election | 89 | 116 | 47 | 99 |
+
+So the resignation did not wait for TCP's retry of 200 ms, as we had guessed. It waits in the link's queue of 50 ms, behind what the master has already sent. Most of the time goes before it.
+
+By the code the rules need up to 100 ms for the next ping, 100 of lateness without a break, the queue's 50 and an election. That is 200 to 300 ms before any call is sent again, **so they cannot be sure of 250.**
+The first 100 could go if a late reply to a heartbeat hurried the pings, and the 50 if the resignation had a class of its own at the switch. We built neither.
+The first would also catch more of a loaded master's stalls, and busy cores cannot show what that costs in needless elections.
