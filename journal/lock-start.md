@@ -31,18 +31,18 @@ The two changes were timed singly only on a busy machine. There the first alone 
 
 ## The move into the cgroup
 
-That is the difference between the first two rows, 14 to 33 ms on a quiet host. The guardian now starts the launcher in the cgroup, by `clone3` with `CLONE_INTO_CGROUP`.
-Filters of system calls often refuse that, so the holder still moves a launcher that it does not find there. What it finds decides whether the job can be frozen, as before.
-As we recall, some kernels kill such a child at once if its parent's cgroup has ever been killed. We could not make ours do that, but a launcher that dies before its exec is started again the old way.
+That is the difference between the first two rows, 14 to 33 ms on a quiet host. **The design that lost,** `2dd5a0c7`, had the guardian start the launcher in the cgroup, by `clone3` with `CLONE_INTO_CGROUP`.
+Filters of system calls often refuse that, so the move stayed as a second way. As we recall, some kernels also kill such a child at once if its parent's cgroup has ever been killed, so it had to detect that too.
+It passed the tests of the guard and the command, and was reverted: that is much mechanism in the code that decides whether a job can be frozen.
 
-**We could not show the gain.** On the machine that we then had, with Linux 7.3, a move took 0.2 ms. We do not know whether that is the kernel, or others' moves that kept its lock ready.
+**Nor could we show a gain.** On the machine that we then had, with Linux 7.3, a move took 0.2 ms. We do not know whether that is the kernel, or others' moves that kept its lock ready.
 These are medians of 25 calls in ms, three times in turn, on three busy cores, with one member of etcd.
 
 | | |
 |---|---|
 | `fc794137` | 47, 48, 49 |
-| started in its cgroup | 46, 47, 57 |
-| with `BASTION_CGROUP=off` | 49, 44, 70 |
+| `2dd5a0c7` | 46, 47, 57 |
+| that, with `BASTION_CGROUP=off` | 49, 44, 70 |
 | `bastion put` | 19, 19, 33 |
 | `etcdctl lock`, 3.4.16; 3.4.23 | 20, 23, 35; 22, 24, 37 |
 
@@ -50,7 +50,7 @@ These are medians of 25 calls in ms, three times in turn, on three busy cores, w
 
 ## What stands in the way
 
-By a trace, the holder, the guardian and the launcher start one after another, and each takes 10 to 14 ms on those cores to reach its own code. All else is about what `bastion put` takes.
+Besides that move, by a trace, the holder, the guardian and the launcher start one after another, and each takes 10 to 14 ms on those cores to reach its own code. All else is about what `bastion put` takes.
 
 | not built | by arithmetic | why not |
 |---|---|---|

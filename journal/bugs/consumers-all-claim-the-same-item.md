@@ -30,5 +30,5 @@ We chose this over a step that claims the oldest item, which would have needed t
 **Test.** `TestConsumersSeldomClaimTheSameItem`: 80 items took 473 claims before.
 
 **Against the mark of 8 for 16 consumers.** A lone consumer takes four round trips for an item: a listing, a read, the claim and `Done`. A turn and a second listing make six, so the most is 10.7.
-On three busy cores, which 16 fill, the ratio was 3.8 and 6.1, with 1.07 claims for an item. With `-queue.delay 5ms`, which leaves the cores idle, it was 8.1. Those are single runs.
+On three busy cores, which 16 fill, the ratio was 3.3, 3.8 and 6.1. The last had 1.07 claims for an item. With `-queue.delay 5ms`, which leaves the cores idle, it was 8.1. Those are single runs.
 On a quiet machine, [16 callers' writes take 1.5 times as long as one's](../calls.md), which by arithmetic leaves about 7. Only a step that claims the oldest item would save the two trips.
