@@ -346,4 +346,6 @@ A page is marked **superseded** where a later one replaced its design. Pages nam
 | [java](java.md) | a library with no dependency and no cache, and one rule for finding a server |
 | [agent](agent.md) | cached reads for every language, whose session holds a lock, and who may call |
 | [mirror-between-cells](mirror-between-cells.md) | a copy whose every transaction writes its record, and its lag |
+| [overtaken-renewals](overtaken-renewals.md) | repeats of the call `KeepAlive` that cost one another their answers |
+| [shared-cell](shared-cell.md) | every principal's usage, headroom, ZooKeeper's clients without TLS, and Prometheus's discovery |
 | [releasing](releasing.md) | a version without tags, packages, `bastion roll`, Kubernetes and the role for backups; release numbers, and bugs apart from limits |
