@@ -65,8 +65,32 @@ We had only read that this can lose data. It can: 5 MiB were written and synced,
 On a disk of its own the replica is the only writer, so nothing is lost. Where another program writes first, nothing of Bastion's has run, and the checksums find a damaged disk.
 A freed inode is not looked for: the check has opened every file, and the kernel then fails a creation that would take one, as it did in that trial.
 
+**The mount itself can destroy data.** An independent test twice found a synced blob's inode zeroed, in some hundreds of cuts. `e2fsck` on either image as the cut left it kept the blob.
+One of the two lost it again when it was only mounted for 8 s, with no program running. We infer that the kernel's lazy initialisation wiped the part of the inode table that a stale descriptor called unused.
+Nothing of Bastion's runs in that. The replica reported unread files, and gave no wrong answer.
+
+## Stale names and inodes
+
+The same test ran `e2fsck` after each refusal, and read everything back. Nothing orders a removal before the reuse of what it frees, so `e2fsck` met two owners, and kept the wrong one.
+
+| on the disk | after `e2fsck` |
+|---|---|
+| A removed manifest's name, whose inode had become the history's folder | The folder had the manifest's name, and the replica did not start. |
+| A replaced label's inode, whose block had become part of a segment's map | To give each its own copy, it garbled the segment, which had been whole. A cell of one set its data aside. |
+
+Now a file that is removed or replaced, and a renewed folder, is held open while its folder and then its own inode are synced. That is two syncs more for each, and only on ext4 without a journal: a restart makes 57, where it made 36.
+Our first try synced only the folder. That ended the stale names, and left the stale inodes.
+
+| trials of up to three cuts, in blocks of 1 KiB | before | after |
+|---|---|---|
+| with `inline_data`: it did not start | 5 of 8 | 0 of 8 |
+| without extents: the log was garbled | 3 of 8 | 0 of 8 |
+| plain, or without extents: `e2fsck` found a block with two owners | 9 of 16 | 0 of 16 |
+
+With blocks of 4 KiB, the default for a disk of any useful size, we saw no harm in 14 trials before the change. The trials after it were mounted with `noinit_itable`, to keep the case above out of them.
+
 ## What it still assumes
 
 - `fsck` mends the counts of links after a power cut.
 - A folder that cannot be renamed or linked stays as it is: a mount of its own, a symbolic link, an overlay's lower layer, a file system without links or `RENAME_EXCHANGE`.
-- By reading, a label that is replaced has its old inode freed before its folder is synced. Without a journal nothing orders those two writes.
+- The folder of a store that a snapshot has replaced, and a restored cell's `HEARD`, are freed with no order. Their callers do not stop for a failed sync, so they must not sync the data directory.

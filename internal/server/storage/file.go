@@ -72,10 +72,7 @@ func (f folder) sync() error {
 
 // rename renames a file durably.
 func (f folder) rename(from, to string) error {
-	if err := f.fs.Rename(f.join(from), f.join(to)); err != nil {
-		return err
-	}
-	return f.sync()
+	return f.unname(to, func() error { return f.fs.Rename(f.join(from), f.join(to)) })
 }
 
 // write creates a file whose contents, but not yet its name, are durable.

@@ -7,8 +7,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func isWorthCutting(info os.FileInfo) bool {
-	return info.Mode().IsRegular() && info.Size() > removalStep && info.Sys().(*syscall.Stat_t).Nlink == 1
+// isLastName reports whether removing a name would free a file.
+func isLastName(info os.FileInfo) bool {
+	return info.Mode().IsRegular() && info.Sys().(*syscall.Stat_t).Nlink == 1
 }
 
 // claimNameless asks for a write lease on a file that has no name, and returns its size. For any other it returns 0.

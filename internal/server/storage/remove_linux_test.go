@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -30,7 +31,7 @@ const stepsInRemoval = 3
 func newRemoval(t *testing.T, hook func(op errorfs.Op) error) *removal {
 	r := &removal{path: filepath.Join(t.TempDir(), "table"), contents: bytes.Repeat([]byte{7}, stepsInRemoval*removalStep)}
 	check(os.WriteFile(r.path, r.contents, 0o600))
-	r.fs = gradualFS{errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(hook)), func(time.Duration) { r.steps++ }}
+	r.fs = gradualFS{errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(hook)), isExt4WithoutJournal, func(time.Duration) { r.steps++ }}
 	return r
 }
 
@@ -107,6 +108,32 @@ func TestFileIsNotCutWhileAPowerCutCouldBringItBack(t *testing.T) {
 	})
 	if err := r.fs.Remove(r.path); !errors.Is(err, syscall.EIO) || r.steps > 0 {
 		t.Errorf("it was cut %d times, and the result is %v", r.steps, err)
+	}
+}
+
+func TestInodeIsKeptUntilItsNameHasGoneDurablyWithoutAJournal(t *testing.T) {
+	for _, lacksJournal := range []bool{true, false} {
+		keptAtSync := map[string]bool{}
+		r := newRemoval(t, func(op errorfs.Op) error {
+			for _, descriptor := range must(filepath.Glob("/proc/self/fd/*")) {
+				target, _ := os.Readlink(descriptor) // some have just been closed
+				if path, isGone := strings.CutSuffix(target, " (deleted)"); isGone && isSync(op) && op.Path == filepath.Dir(path) {
+					keptAtSync[path] = true
+				}
+			}
+			return nil
+		})
+		check(os.Truncate(r.path, 1))
+		file := must(filepath.EvalSymlinks(r.path))
+		r.fs.lacksJournal = func(string) bool { return lacksJournal }
+		check(os.WriteFile(file+".old", nil, 0o600))
+		check(os.WriteFile(file+".new", nil, 0o600))
+		check(folder{r.fs, filepath.Dir(file)}.rename("table.new", "table.old"))
+		wasReplacedKept := keptAtSync[file+".old"]
+		check(folder{r.fs, filepath.Dir(filepath.Dir(file))}.removeDurably(filepath.Base(filepath.Dir(file))))
+		if wasReplacedKept != lacksJournal || keptAtSync[file] != lacksJournal || keptAtSync[filepath.Dir(file)] != lacksJournal || r.steps > 0 {
+			t.Errorf("lacks a journal: %v; kept while their folders were synced: %v, and as it was replaced: %v; cut %d times", lacksJournal, keptAtSync, wasReplacedKept, r.steps)
+		}
 	}
 }
 

@@ -6,7 +6,9 @@ import "os"
 
 // Only Linux can say whether another program has a file open, so elsewhere none is cut.
 
-func isWorthCutting(os.FileInfo) bool { return false }
+func isLastName(os.FileInfo) bool { return false }
+
+func isExt4WithoutJournal(string) bool { return false }
 
 func claimNameless(*os.File) int64 { return 0 }
 

@@ -118,7 +118,13 @@ func (f folder) finishRenewals() error {
 
 func (f folder) removeDurably(names ...string) error {
 	for _, name := range names {
-		if err := f.fs.RemoveAll(f.join(name)); err != nil {
+		var err error
+		if remove := func() error { return f.fs.RemoveAll(f.join(name)) }; lacksJournal(f.fs, f.join(name)) {
+			err = f.unname(name, remove)
+		} else {
+			err = remove()
+		}
+		if err != nil {
 			return err
 		}
 	}

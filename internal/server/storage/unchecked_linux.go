@@ -23,8 +23,7 @@ type span struct{ start, end uint64 }
 
 // checkAllocation fails if the file system takes a block of some file under path for free.
 func checkAllocation(path string, log *slog.Logger) error {
-	var volume unix.Statfs_t
-	if unix.Statfs(path, &volume) != nil || volume.Type != unix.EXT4_SUPER_MAGIC || ext4HasJournal(path) {
+	if !isExt4WithoutJournal(path) {
 		return nil
 	}
 	isFreed, err := hasFreedBlock(path)
@@ -36,6 +35,11 @@ func checkAllocation(path string, log *slog.Logger) error {
 			"unmount it, run 'e2fsck -f' on it, and start again", path)
 	}
 	return nil
+}
+
+func isExt4WithoutJournal(path string) bool {
+	var volume unix.Statfs_t
+	return unix.Statfs(path, &volume) == nil && volume.Type == unix.EXT4_SUPER_MAGIC && !ext4HasJournal(path)
 }
 
 func hasFreedBlock(path string) (bool, error) {
