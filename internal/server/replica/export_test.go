@@ -116,6 +116,12 @@ func (r *Replica) Applied() (index uint64) {
 	return index
 }
 
+// LogBytes returns the size of the log that a running replica keeps.
+func (r *Replica) LogBytes() (bytes uint64) {
+	r.inputs.ask(func(now clock.Instant) { bytes = r.node.Status(now).LogBytes })
+	return bytes
+}
+
 // StateMemory returns the footprint of a running replica's present state.
 func (r *Replica) StateMemory() (bytes int) {
 	r.inputs.ask(func(now clock.Instant) { bytes = r.node.Metrics(now).Size.Footprint.Memory })

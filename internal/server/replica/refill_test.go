@@ -88,7 +88,11 @@ func TestPowerCutAtEverySyncOfADropAndARefill(t *testing.T) {
 	must(t, cell.Replicas[2].Close())
 	before, err := replica.Inspect(cell.Configs[2])
 	must(t, err)
-	for range 40 { // so that the log is cut
+	// The others cut their logs only once their stores have been flushed, which takes longer on a busy machine.
+	isCut := func(written uint64) bool {
+		return max(cell.Replicas[0].LogBytes(), cell.Replicas[1].LogBytes()) < written*9/10
+	}
+	for written := uint64(0); written < 800<<10 || !isCut(written); written += 20 << 10 {
 		_, err := c.Write(ctx, "/filler", make([]byte, 20<<10))
 		must(t, err)
 	}
