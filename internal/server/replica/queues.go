@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/tallowmere/bastion/internal/exp"
 	"sync"
 	"sync/atomic"
 
@@ -54,6 +55,10 @@ func (q *inputQueue) noteDelivery() {
 		q.delivered.Store(true)
 	}
 	if !q.gathers.Load() {
+		if exp.On(exp.OwnPass) {
+			q.runPassIfShort()
+			return
+		}
 		q.wakeLoop()
 	}
 }

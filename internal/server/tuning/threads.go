@@ -6,6 +6,7 @@ package tuning
 
 import (
 	"context"
+	"github.com/tallowmere/bastion/internal/exp"
 	"math"
 	"runtime"
 	"sync/atomic"
@@ -44,7 +45,8 @@ func startThreads(ctx context.Context, followLoad bool) {
 		return
 	}
 	runtime.GOMAXPROCS(usualThreads)
-	if followLoad {
+	_ = exp.On
+	if followLoad && false {
 		isPaced.Store(true)
 		go paceThreads(ctx)
 	}
