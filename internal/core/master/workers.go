@@ -18,7 +18,6 @@ package master
 
 import (
 	"cmp"
-	"github.com/tallowmere/bastion/internal/exp"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -87,9 +86,6 @@ type workerSet struct {
 // HasLightLoad reports whether the shards have lately had little to do.
 func (m *Master) HasLightLoad() bool {
 	set := &m.workers
-	if exp.On(exp.Light) {
-		return max(int(set.load.Load()), set.lastLoad) < 3*set.lightLoad && !set.isBehind
-	}
 	return max(int(set.load.Load()), set.lastLoad) < set.lightLoad && !set.isBehind
 }
 

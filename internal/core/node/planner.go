@@ -10,7 +10,6 @@ package node
 import (
 	"github.com/tallowmere/bastion/internal/core/consensus"
 	"github.com/tallowmere/bastion/internal/core/state"
-	"github.com/tallowmere/bastion/internal/exp"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -83,7 +82,7 @@ func (n *Node) startPlan(term uint64) {
 		return
 	}
 	leastBytes := n.cfg.Planner.LeastBytes()
-	if size < leastBytes || exp.On(exp.NoPlanner) && len(batch.Commands)+len(batch.AddedInterests) < 64 {
+	if size < leastBytes {
 		return
 	}
 	st, ahead := n.state, &n.ahead

@@ -3,7 +3,6 @@ package wire
 import (
 	"encoding/binary"
 	"fmt"
-	"github.com/tallowmere/bastion/internal/exp"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -27,12 +26,6 @@ func TurnLength(conns, ready, peers int) time.Duration {
 		return 0 // that is batch enough
 	}
 	if peers <= fewPeers {
-		if exp.On(exp.Turn1) && conns >= manyConns {
-			if exp.On(exp.Turn2) {
-				return 500 * time.Microsecond
-			}
-			return 200 * time.Microsecond
-		}
 		return 0
 	}
 	longest := min(time.Duration(peers)*turnPerPeer, maxTurn)

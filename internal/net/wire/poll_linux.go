@@ -2,7 +2,6 @@ package wire
 
 import (
 	"errors"
-	"github.com/tallowmere/bastion/internal/exp"
 	"os"
 	"runtime"
 	"slices"
@@ -133,7 +132,7 @@ func (l *loop) setPeers(n int) { l.peers.Store(int64(n)) }
 
 // lingerTime returns how long to wait for a frame in the kernel, before waiting in Go's poller. To wake from that takes several more system calls.
 func lingerTime(conns, threads int) time.Duration {
-	if exp.On(exp.NoLinger) || conns < lingerConns || threads < lingerThreads {
+	if conns < lingerConns || threads < lingerThreads {
 		return 0
 	}
 	return linger

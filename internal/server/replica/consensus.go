@@ -5,8 +5,6 @@ package replica
 // the step itself if the stage is free, and the goroutine is left with the deadlines and with what came meanwhile.
 
 import (
-	"github.com/tallowmere/bastion/internal/exp"
-	"github.com/tallowmere/bastion/internal/net/wire"
 	"sync"
 	"time"
 
@@ -49,10 +47,8 @@ type coordinatorLock struct{ r *Replica }
 func (l coordinatorLock) Lock() { l.r.stage.Lock() }
 
 func (l coordinatorLock) Unlock() {
-	out, aside := l.r.peers.out.Take(), l.r.peers.writesAside
+	flushOutbox(&l.r.peers.out, l.r.peers.writesAside)
 	l.r.stage.Unlock()
-	flushOutbox(&out, aside)
-	_ = exp.On
 }
 
 // postToConsensus queues an input for the stage, and reports false if the replica is stopping.
@@ -98,19 +94,7 @@ func (r *Replica) stepConsensus() (needsPass bool) {
 		s.mu.Unlock()
 		return false
 	}
-	var peers wire.Outbox
-	var started []*linkWriter
-	defer func() {
-		s.Unlock()
-		if needsPass && (!peers.Empty() || len(started) > 0) {
-			r.inputs.wakeLoop()
-			needsPass = false
-		}
-		peers.Flush()
-		for _, w := range started {
-			w.run()
-		}
-	}()
+	defer s.Unlock()
 	r.inputs.runWaiting(s.inputs)
 	now := clock.Now()
 	if now.Sub(s.tickedAt) >= lateTick {
@@ -118,18 +102,7 @@ func (r *Replica) stepConsensus() (needsPass bool) {
 		r.consensus.TickConsensus(now)
 	}
 	needsPass = r.consensus.Step(now)
-	if r.peers.inlineLarge && !r.peers.stepWritesAside {
-		peers = r.peers.out.Take()
-		for i := range r.toProxies {
-			if w := &r.toProxies[i]; w.queueAdded() {
-				started = append(started, w)
-			}
-		}
-	}
-	was := r.peers.writesAside
-	r.peers.writesAside = r.peers.stepWritesAside
 	r.endStep(now, false)
-	r.peers.writesAside = was
 	return needsPass
 }
 

@@ -10,7 +10,6 @@ package replica
 // bounds the node keeps to. While it sleeps, another goroutine may run a pass: see inline.go.
 
 import (
-	"github.com/tallowmere/bastion/internal/exp"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -64,7 +63,6 @@ func (r *Replica) pass(alarm *alarm, ticked bool) (more bool) {
 	}
 	r.inputs.delivered.Store(false)
 	defer func() { r.busy += time.Since(began) }()
-	defer exp.Long("pass", began, 2*time.Millisecond)
 	defer r.node.WorkAhead()
 	r.stage.Lock()
 	defer r.stage.Unlock()
@@ -83,12 +81,8 @@ func (r *Replica) pass(alarm *alarm, ticked bool) (more bool) {
 	at, isLarge := r.node.Deadline(), r.node.IsLargeMaster()
 	alarm.set(now, at)
 	r.inputs.gathers.Store(isLarge && now < at && at <= now.Add(maxGathering))
-	r.inputs.passIsShort.Store(r.node.IsQuietFollower() || exp.On(exp.OwnPass) && r.node.HasLightLoad())
-	exp.IsMaster.Store(isLarge)
-	light := r.node.HasLightLoad()
-	r.peers.writesAside = isLarge && !(light && exp.On(exp.InlinePass))
-	r.peers.stepWritesAside = isLarge && !(light && exp.On(exp.Inline))
-	r.peers.inlineLarge = isLarge
+	r.inputs.passIsShort.Store(r.node.IsQuietFollower())
+	r.peers.writesAside = isLarge
 	took := time.Since(began)
 	r.endStep(now, took >= longPass && r.inputs.delivered.Load())
 	return more

@@ -21,7 +21,7 @@ type peerNetwork struct {
 	callers map[uint64][]*wire.Conn // peers' connections to us, by the run that speaks on each
 	out     wire.Outbox
 
-	stepWritesAside, inlineLarge, writesAside bool // see flushOutbox
+	writesAside bool // see flushOutbox
 }
 
 // newPeerNetwork returns a network that dials from an address, and has listen read each connection that it makes.

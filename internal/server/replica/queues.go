@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"github.com/tallowmere/bastion/internal/exp"
 	"sync"
 	"sync/atomic"
 
@@ -55,10 +54,6 @@ func (q *inputQueue) noteDelivery() {
 		q.delivered.Store(true)
 	}
 	if !q.gathers.Load() {
-		if exp.On(exp.OwnPass) {
-			q.runPassIfShort()
-			return
-		}
 		q.wakeLoop()
 	}
 }

@@ -2,7 +2,6 @@ package tuning
 
 import (
 	"context"
-	"github.com/tallowmere/bastion/internal/exp"
 	"runtime"
 	"time"
 
@@ -17,10 +16,6 @@ import (
 // dozes, so that Go never sees the process idle.
 func slowSysmon(ctx context.Context) {
 	for runtime.GOMAXPROCS(0) >= 4 && ctx.Err() == nil {
-		if exp.On(exp.NoDoze) {
-			time.Sleep(20 * time.Millisecond)
-			continue
-		}
 		clock.Doze(20 * time.Millisecond)
 	}
 }

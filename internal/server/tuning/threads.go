@@ -6,7 +6,6 @@ package tuning
 
 import (
 	"context"
-	"github.com/tallowmere/bastion/internal/exp"
 	"math"
 	"runtime"
 	"sync/atomic"
@@ -45,8 +44,7 @@ func startThreads(ctx context.Context, followLoad bool) {
 		return
 	}
 	runtime.GOMAXPROCS(usualThreads)
-	_ = exp.On
-	if followLoad && false {
+	if followLoad {
 		isPaced.Store(true)
 		go paceThreads(ctx)
 	}

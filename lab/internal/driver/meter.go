@@ -2,7 +2,6 @@ package driver
 
 import (
 	"fmt"
-	"github.com/tallowmere/bastion/internal/exp"
 	"regexp"
 	"strings"
 	"sync"
@@ -102,9 +101,6 @@ func (m *meter) add(t *timing) {
 		m.opStats[t.op] = sum
 	}
 	sum.Offered += n
-	if t.err == nil && (isChange(t.op) || t.op == workload.Check) {
-		exp.Op(string(t.op), end.Sub(t.due))
-	}
 	if t.began != history.Never {
 		observe(m.lag, t.began.Sub(t.due), n)
 	}

@@ -2,7 +2,6 @@
 package link
 
 import (
-	"github.com/tallowmere/bastion/internal/exp"
 	"slices"
 	"sync/atomic"
 
@@ -181,7 +180,7 @@ func (t *Table) Flush(turn Turn, send func(to ID, batch *pb.Downlink)) {
 		if offers != nil {
 			l.full = append(l.full, &pb.Downlink{Fanouts: offers})
 		}
-		if turn.RoomForCalls && (!exp.On(exp.LazyCredit) || l.results.urgent != nil || l.urgent != nil || l.taken >= 4 || turn.Now.Sub(l.arrivedAt) > 3e6) {
+		if turn.RoomForCalls {
 			l.giveCredit(turn.Now, false)
 		}
 		l.flush(l.id, &turn, send)
