@@ -2,7 +2,7 @@ package tuning
 
 // A server's work is short bursts between system calls. Given more than usualThreads, Go spends more on waking and
 // spinning them than they save. But a large master's stages all wake at once after each entry, and whichever then
-// finds no thread keeps the others waiting. So a replica's threads follow its load. journal/master-waits.md has the measurements.
+// finds no thread keeps the others waiting. So a replica's threads follow its load. journal/wakings-again.md has the measurements.
 
 import (
 	"context"
@@ -16,11 +16,12 @@ import (
 
 const (
 	usualThreads = 8
-	// threadsPerCore is how many there are for each core's worth of work.
-	threadsPerCore = 4
+	// threadsPerCore is how many there are for each core's worth of work. Go wakes an idle one for nearly every frame, to find nothing to do.
+	threadsPerCore = 2
 	// They are added at once, and taken away after so long. Each change stops the world.
-	keepThreadsFor = time.Minute
-	countEvery     = 100 * time.Millisecond
+	keepThreadsFor = 5 * time.Second
+	// countEvery is much longer than a collection, which fills however many there are.
+	countEvery = 500 * time.Millisecond
 )
 
 var (

@@ -15,11 +15,11 @@ func TestThreadsRiseAtOnceAndFallLater(t *testing.T) {
 		want      int
 	}{
 		{1 * time.Second, 0, 8},
-		{2 * time.Second, 1.9, 8},
-		{3 * time.Second, 3, 16},
+		{2 * time.Second, 3.9, 8},
+		{3 * time.Second, 5, 16},
 		{4 * time.Second, 9, 21},
-		{63 * time.Second, 0.1, 21},
-		{64 * time.Second, 0.1, 8},
+		{8 * time.Second, 0.1, 21},
+		{9 * time.Second, 0.1, 8},
 	} {
 		if got := count.update(clock.Instant(step.at), step.busyCores); got != step.want {
 			t.Errorf("at %v, with %v cores busy: %d threads, want %d", step.at, step.busyCores, got, step.want)
