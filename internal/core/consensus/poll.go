@@ -43,6 +43,9 @@ func (n *Node) Polls() (begun, answered uint64) {
 // MajorityRoundTrip returns how long a majority lately took to answer pings, or zero if that is not known.
 func (n *Node) MajorityRoundTrip() time.Duration { return n.peers.roundTrip }
 
+// MajorityDistance is the network's part of that. It falls with one quick answer, and rises only over several slow ones.
+func (n *Node) MajorityDistance() time.Duration { return n.peers.distance }
+
 // FollowersInMajority returns how many followers make a majority of the voters with their master.
 func (n *Node) FollowersInMajority() int { return n.log.position.members.majority() - 1 }
 
