@@ -144,6 +144,43 @@ func TestOnlyRepliesUnderLightLoadHaveAPollAtOnce(t *testing.T) {
 	}
 }
 
+func TestReadSharesThePollOfAnEntryButDoesNotWaitForItsDisk(t *testing.T) {
+	c, rs := cellWithFile(t, 3)
+	m := rs[0]
+	for i := range uint64(1200) { // so that polls keep a gap
+		open := &pb.Request{Id: 1, Open: &pb.Open{Nonce: i + 1, Principal: &pb.Principal{Name: "root", Role: pb.Principal_ADMIN}}}
+		m.node.FromProxy(c.now, link, &pb.Uplink{Epoch: m.epoch(), Calls: []*pb.Call{{Client: i + 2, Request: open}}})
+	}
+	c.run(50 * time.Millisecond)
+	c.syncTime = time.Minute
+	m.call(&pb.Request{Change: writeOf("new")})
+	c.run(20 * time.Millisecond)
+
+	var polls int
+	c.network = func(msg *pb.PeerMessage) *pb.PeerMessage {
+		if msg.Kind == pb.PeerMessage_POLL {
+			polls++
+		}
+		return msg
+	}
+	for range 5 { // in no time
+		m.call(&pb.Request{Read: &pb.Read{Name: "/absent"}})
+		for range 3 {
+			for _, r := range rs {
+				r.takeInbox()
+				r.node.Process(c.now)
+			}
+		}
+	}
+	if polls > 1 {
+		t.Errorf("reads had %d polls, though an entry's is on its way", polls)
+	}
+	before := m.answers
+	if c.run(3 * time.Millisecond); m.answers == before {
+		t.Error("the later reads wait for the entry")
+	}
+}
+
 // hop is one step of a cell in which each message and each sync takes one, whichever way it goes.
 func (c *cell) hop() {
 	c.now = c.now.Add(time.Millisecond)
