@@ -157,7 +157,7 @@ func (w *worker) hasLeftovers() bool { return w.isUnflushed || w.hasWork() }
 
 // isBehind reports whether it has more left than the coordinator could do in passing.
 func (w *worker) isBehind() bool {
-	return w.waiting[0].Load()+w.waiting[1].Load()*callLoad >= defaultLightLoad
+	return w.waiting[0].Load()+w.waiting[1].Load()*callLoad >= defaultLightLoad/2
 }
 
 func (w *worker) takeInbox() {

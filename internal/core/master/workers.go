@@ -34,8 +34,8 @@ const (
 
 	// Load is counted in KeepAlives. So many of those take as long as one call.
 	callLoad = 8
-	// defaultLightLoad takes about a quarter of the time between two ticks.
-	defaultLightLoad = 2500
+	// defaultLightLoad takes about half of the time between two ticks.
+	defaultLightLoad = 5000
 	// NeverLight, as a LightLoad, has the Runner take every step that it can.
 	NeverLight = -1
 )
