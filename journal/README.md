@@ -302,6 +302,7 @@ A page is marked **superseded** where a later one replaced its design. Pages nam
 | [disk-stalls](disk-stalls.md) | removals, restarts and backups that held up the log's syncs |
 | [store-cpu](store-cpu.md) | larger writes, a batch that is used again, and the store's roofline |
 | [follower-cpu](follower-cpu.md) | saves once a second, a block cache that memtables had emptied, and reads in key order |
+| [wakings-again](wakings-again.md) | the main job's CPU traced, and twenty variants each timed by itself: fewer idle threads, entries and polls |
 | [change-cost](change-cost.md) | what a change costs the coordinator, the gap between entries, and the replicas' memory |
 | [failure-detection](failure-detection.md), [cache-lease](cache-lease.md) | two timeouts, each tried several ways. The cache lease's length is **superseded** by [busy-names](busy-names.md#6-the-wait-for-a-dead-cacher) |
 | [interest](interest.md), [events](events.md), [contents](contents.md) | three designs, each built both ways |
