@@ -42,18 +42,19 @@ core-test:
 # The hostile tenant goes alone, since it cannot tell a starved machine from a successful attack.
 # First comes sync, or the kernel may write gigabytes of compilers' output just as the replicas need the disk.
 #
-# Each page that the race detector maps afresh interrupts every core that the process is on, which is slow on a virtual machine.
-# So a public package has a quarter of the cores, and as many tests at once, and its detector keeps its pages.
-PUBLIC_ENV = GOMAXPROCS=$$(go run -C lab ./internal/packagelimit -threads) GORACE="$$GORACE clear_shadow_mmap_threshold=16777216"
+# Under the race detector even an idle cell takes a quarter of a core, so a package runs only a test for every four cores.
+# Each page that the detector maps afresh interrupts every core that the process is on. So a public package keeps to that share, and keeps its pages.
+QUARTER = $$(go run -C "$(CURDIR)/lab" ./internal/packagelimit -quarter)
+PUBLIC_ENV = GOMAXPROCS=$(QUARTER) GORACE="$$GORACE clear_shadow_mmap_threshold=16777216"
 timed-test: GO_TEST += -skip '$(KNOWN_BUGS)'
 timed-test:
 	sync
 	$(PUBLIC_ENV) $(GO_TEST) -p 2 $$(go list ./... | grep -vE '/(cmd|internal|clients)/')
 	$(GO_TEST) -exec '$(SPREAD) 2' ./internal/server/replica & replica=$$!; \
-	$(GO_TEST) -p 4 $$(go list ./clients/... ./cmd/... ./internal/server/storage ./internal/test/... ./internal/... | grep -vE '/internal/core/|/server/replica$$'); \
+	$(GO_TEST) -p 4 -parallel $(QUARTER) $$(go list ./clients/... ./cmd/... ./internal/server/storage ./internal/test/... ./internal/... | grep -vE '/internal/core/|/server/replica$$'); \
 	others=$$?; wait $$replica && exit $$others
 	sync
-	cd lab && $(GO_TEST) -p $$(go run ./internal/packagelimit) $$(go list ./... | grep -v /hostile$$)
+	cd lab && $(GO_TEST) -p $$(go run ./internal/packagelimit) -parallel $(QUARTER) $$(go list ./... | grep -v /hostile$$)
 	cd lab && $(GO_TEST) ./hostile
 
 # Outside the cores, timing can hide a known bug or upset the steps that lead to it. So those tests only report.

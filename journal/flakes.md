@@ -266,7 +266,7 @@ The same comparison is now made in `make serving-test`, which has the machine to
 ## The public packages, all at once on a busy host
 
 CI failed at `fc794137` with 30 or more tests of the root package, `coord` and `election`: sessions expired, dials on loopback timed out, and masters resigned, for over two minutes.
-The three ran side by side, with some 75 cells. The packages that followed passed. That machine had taken about twice the usual time to get so far. **We could not repeat the failure,** alone or with a load average of 160.
+The three ran side by side, with some 75 cells. The packages that followed passed. That machine had taken about twice the usual time to get so far. Those three did not fail again, alone or with a load average of 160.
 
 What a quiet 32-core machine did show is that half of their CPU was the kernel's, with up to 1.4 million interrupts a second. The race detector reads a page of its shadow before it writes it, so each fresh page is
 first the zero page and then a copy, and the copy makes every core that the process is on flush its TLB. It maps the shadow afresh for each allocation over 64 kB. We infer that on a busy host those flushes waited for virtual cores that were not running.
@@ -278,3 +278,6 @@ first the zero page and then a copy, and the copy makes every core that the proc
 | eight threads, and so eight tests at once | 40; 27 | 2.1 million |
 
 The Makefile now does both, with a bound of 16 MiB, and runs two packages at a time: 16 cells at most. No test has changed. Against `dd304136` the root package and `election` take the same CPU, and `coord` half as much again, for its new tests.
+
+The tests of `internal/ops/mirror` then failed in the same way, with the same 160 s, beside other work. In a second run their 18 cells got three cores, and a dump showed some 230 goroutines ready to run and none blocked on the disk.
+So want of CPU is enough, as [for elections' tests](#elections-tests-beside-every-other-package), and 75 cells ask for about 19 cores. Every package that keeps time now runs at most a test for every four cores.

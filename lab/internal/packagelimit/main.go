@@ -1,5 +1,5 @@
 // Packagelimit prints how many of the lab's packages "make test" may test at once,
-// or with -threads how many cores each of the public packages gets.
+// or with -quarter how many tests one package may run at once.
 //
 // Go would test one for each core. But several of them run cells under load, and need two cores each:
 // with less, their servers and clients are starved for longer than the promises allow for.
@@ -13,9 +13,9 @@ import (
 )
 
 func main() {
-	threads := flag.Bool("threads", false, "print the cores for one public package")
+	quarter := flag.Bool("quarter", false, "print a quarter of the cores, or two")
 	flag.Parse()
-	if cores := runtime.GOMAXPROCS(0); *threads {
+	if cores := runtime.GOMAXPROCS(0); *quarter {
 		fmt.Println(max(2, cores/4))
 	} else {
 		fmt.Println(max(1, cores/2))
