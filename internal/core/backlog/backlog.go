@@ -10,6 +10,9 @@ import (
 const (
 	// MaxWait is how long the calls in a Queue should wait, at the most.
 	MaxWait = time.Second
+	// slowCellWait replaces it if the cell serves less than when refusals began. That may be only because they have left it
+	// fewer calls, each of which takes over MaxWait however few there are. To refuse yet more would end with none.
+	slowCellWait = 3 * MaxWait
 	// A call that has waited this long is slow.
 	slowWait = MaxWait / 2
 	// Fewer calls than this are no queue, however long they wait.
@@ -35,6 +38,7 @@ type Queue struct {
 	servedAt clock.Instant
 
 	refuseUntil clock.Instant
+	firstRoom   float64 // what had lately been served when the refusals began
 }
 
 // Len returns how many calls it has.
@@ -44,7 +48,7 @@ func (b *Queue) Len() int { return b.len }
 func (b *Queue) Admit(now clock.Instant) (retryAfter time.Duration) {
 	isGrowing := b.slow >= slowCalls && now < b.standUntil && b.len >= b.stoodAt
 	if isGrowing || now < b.refuseUntil {
-		if room := max(b.latelyServed(now), fewCalls); float64(b.len) >= room {
+		if room := b.room(now); float64(b.len) >= room {
 			b.refuseUntil = now.Add(MaxWait)
 			return time.Duration(min(float64(b.len)/room, 10) * float64(MaxWait))
 		}
@@ -52,6 +56,15 @@ func (b *Queue) Admit(now clock.Instant) (retryAfter time.Duration) {
 	b.len++
 	b.peak = max(b.peak, b.len)
 	return 0
+}
+
+// room returns how many calls it may have while it is refusing.
+func (b *Queue) room(now clock.Instant) float64 {
+	served := b.latelyServed(now)
+	if now >= b.refuseUntil {
+		b.firstRoom = served
+	}
+	return max(served, min(b.firstRoom, served*float64(slowCellWait/MaxWait)), fewCalls)
 }
 
 func (b *Queue) latelyServed(now clock.Instant) float64 {

@@ -1,6 +1,7 @@
 package backlog
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -95,5 +96,33 @@ func TestAQueueThatEndsByItselfRefusesNobody(t *testing.T) {
 		if refused := play(&line{}); refused > 0 {
 			t.Errorf("%s: %d were refused", name, refused)
 		}
+	}
+}
+
+// Each call takes as long however few there are, as with slow disks. Refusals then shorten no wait.
+func TestACellThatIsOnlySlowStillServesASecondsWorthAtATime(t *testing.T) {
+	const perStep, stepsPerSecond = 10, 100
+	for _, delay := range []time.Duration{1200 * time.Millisecond, 2500 * time.Millisecond} {
+		l := &line{}
+		served := 0
+		for l.now < clock.Instant(2*time.Minute) {
+			lately := min(time.Duration(l.now)/4, delay)
+			done, _ := slices.BinarySearch(l.calls, l.now.Add(-lately)+1)
+			if l.run(time.Second/stepsPerSecond, done, steadily(perStep)); l.now > clock.Instant(time.Minute) {
+				served += l.served
+			}
+		}
+		if least := int(0.7 * 60 * perStep * stepsPerSecond / delay.Seconds()); served < least {
+			t.Errorf("with calls of %v, %d were served in a minute, and not %d", delay, served, least)
+		}
+	}
+}
+
+func TestTheQueueShrinksWithACellThatServesFarLess(t *testing.T) {
+	l := &line{}
+	l.run(10*time.Second, 10, steadily(30))
+	l.run(30*time.Second, 1, steadily(30))
+	if l.run(10*time.Second, 1, steadily(30)); l.served != 1000 || l.longest > slowCellWait*5/4 {
+		t.Errorf("%d were served, after up to %v", l.served, l.longest)
 	}
 }
