@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -94,7 +95,8 @@ func (c *Client) aclAbove(ctx context.Context, path string) (_ *ACL, checks []Op
 
 // Revert carries out a plan as new writes, and returns the last one's revision, or 0 if there was nothing to do. It fails with
 // ErrConflict if the files have changed since the plan was made. If it fails after the first of several
-// transactions, those that were made stay made, and a new plan has the rest. It takes WithProgress.
+// transactions, those that were made stay made, and a new plan has the rest. Once the first is made, it waits out
+// an overload until the context ends. It takes WithProgress.
 func (c *Client) Revert(ctx context.Context, plan *Revert, opts ...TreeOption) (revision uint64, err error) {
 	tree, err := c.readForRevert(ctx, plan.Path, opts)
 	if err != nil {
@@ -104,7 +106,11 @@ func (c *Client) Revert(ctx context.Context, plan *Revert, opts ...TreeOption) (
 		return 0, pb.Errorf(pb.Code_CONFLICT, "%s has changed since the revert was planned, and nothing was done; look at it again", plan.Path)
 	}
 	for i, ops := range plan.transactions {
-		if revision, err = c.Commit(ctx, ops...); err != nil {
+		revision, err = c.Commit(ctx, ops...)
+		for i > 0 && waitOutOverload(ctx, err) {
+			revision, err = c.Commit(ctx, ops...)
+		}
+		if err != nil {
 			return 0, explainRevert(err, i, len(plan.transactions))
 		}
 		if progress := treeOptionsOf(opts).progress; progress != nil {
@@ -112,6 +118,20 @@ func (c *Client) Revert(ctx context.Context, plan *Revert, opts ...TreeOption) (
 		}
 	}
 	return revision, nil
+}
+
+// waitOutOverload reports whether a change was refused for overload, and the time has come to make it again.
+func waitOutOverload(ctx context.Context, err error) bool {
+	const leastPause = 50 * time.Millisecond
+	if !errors.Is(err, ErrOverloaded) {
+		return false
+	}
+	select {
+	case <-time.After(max(RetryAfter(err), leastPause)):
+		return true
+	case <-ctx.Done():
+		return false
+	}
 }
 
 func explainRevert(err error, made, all int) error {
