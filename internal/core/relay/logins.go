@@ -46,7 +46,7 @@ func (l *loginQueues) add(now clock.Instant, c *client) bool {
 	}
 	if len(q.clients) == 0 && q.hasRoom() {
 		q.atMaster++
-		q.crowd = 0
+		q.crowd, q.window.found = 0, 0
 		return false
 	}
 	if len(q.clients) >= q.pruneAt {
@@ -107,7 +107,7 @@ func (r *Relay) paceLogins(c *client, k *call) {
 		q := l.byPrincipal[c.principal.GetName()]
 		q.movedAt = r.now
 		if len(q.clients) > 0 { // otherwise the window is not what holds anybody back
-			q.window.adjust(r.now, took, l.quickest+loginDelay, q.crowd)
+			q.window.adjust(r.now, took, l.quickest, q.crowd)
 		}
 	case k.Read.GetFirst():
 		if q := l.byPrincipal[c.principal.GetName()]; q != nil {
