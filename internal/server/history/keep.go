@@ -122,7 +122,7 @@ func (k *keeper) rewrite(ctx context.Context, old []*segment, drops func(*record
 		return w.err
 	}
 	for _, s := range old {
-		if err := k.read(s, func(f segmentFile) error { return sift(f, w, drops, keep) }); err != nil {
+		if err := k.read(s, func(f segmentFile) error { return k.sift(f, w, drops, keep) }); err != nil {
 			w.discard()
 			return err
 		}
@@ -139,7 +139,7 @@ func (k *keeper) rewrite(ctx context.Context, old []*segment, drops func(*record
 }
 
 // sift gives a writer a segment's trims, and adds to them the records that are dropped. It passes on the others, with their contents.
-func sift(f segmentFile, w *segmentWriter, drops func(*record) bool, keep func(*record) error) error {
+func (k *keeper) sift(f segmentFile, w *segmentWriter, drops func(*record) bool, keep func(*record) error) error {
 	trims, err := f.readTrims()
 	if err != nil {
 		return err
@@ -147,6 +147,7 @@ func sift(f segmentFile, w *segmentWriter, drops func(*record) bool, keep func(*
 	w.trims.addAll(trims)
 	err = f.eachBlock(anyBlock, func(b *block, records []record) error {
 		w.setTimes(b.Oldest, b.Newest)
+		k.usage.prefetch(records)
 		kept := 0
 		for i := range records {
 			if r := &records[i]; drops(r) {
@@ -273,6 +274,7 @@ func (k *keeper) eachRecordUntil(s *segment, isDone func() bool, visit func(*rec
 			if err != nil {
 				return err
 			}
+			k.usage.prefetch(records)
 			for i := range records {
 				visit(&records[i])
 			}

@@ -298,14 +298,14 @@ func TestUsageIsEmptyOnceAllThatWasAddedIsRemoved(t *testing.T) {
 		u.add(path, len(path))
 		added = append(added, path)
 	}
-	if u.accounts > 3*maxWithTopDirs {
-		t.Errorf("%d accounts", u.accounts)
+	if u.accounts.Len() > 3*maxWithTopDirs {
+		t.Errorf("%d accounts", u.accounts.Len())
 	}
 	for _, path := range added {
 		u.remove(path, len(path))
 	}
-	if u.accounts != 0 || u.root.bytes != 0 || len(u.root.children) != 0 {
-		t.Errorf("%d accounts and %d bytes are left", u.accounts, u.root.bytes)
+	if u.accounts.Len() != 0 || u.root.bytes != 0 || len(u.root.children) != 0 {
+		t.Errorf("%d accounts and %d bytes are left", u.accounts.Len(), u.root.bytes)
 	}
 }
 

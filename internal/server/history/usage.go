@@ -5,8 +5,12 @@ package history
 
 import (
 	"cmp"
+	"hash/maphash"
 	"slices"
 	"strings"
+
+	"github.com/tallowmere/bastion/internal/core/flat"
+	"github.com/tallowmere/bastion/internal/prefetch"
 )
 
 // These bound the memory of the count. Paths that find no room in it have one share among them, in the nearest directory that did.
@@ -30,103 +34,150 @@ const (
 type account struct {
 	bytes, share int64
 	isBusy       bool
-	children     map[string]*account // a directory's name ends with a slash
+	place        int32 // among its parent's children
+	children     []*account
 }
 
-// These name the accounts of a directory's children that have none of their own. No path has such a part.
-const (
-	otherFiles = "\x00"
-	otherDirs  = "\x00/"
-)
+// An accountKey is the hash of a file's path, or of a directory's with its last slash. The root's is zero.
+// So all of a path's accounts can be asked of memory at once, and none waits for its parent.
+type accountKey uint64
+
+var keySeed = maphash.MakeSeed()
+
+func keyOf(path string) accountKey { return accountKey(maphash.String(keySeed, path)) }
+
+// others returns the key for those of a directory's files, or of its directories, that have no account of their own.
+func (dir accountKey) others(areDirs bool) accountKey {
+	if areDirs {
+		return dir + 2
+	}
+	return dir + 1
+}
 
 // A usage counts the bytes of events by path.
 type usage struct {
 	root     account
-	accounts int
+	accounts flat.Map[accountKey, *account]
 }
 
-// next returns the key of the account below a that has the rest of a path, and what is left of that.
-func (a *account) next(rest string) (key, left string) {
-	key = rest
-	if i := strings.IndexByte(rest, '/'); i >= 0 {
-		key, left = rest[:i+1], rest[i+1:]
-	}
-	return key, left
+// A descent goes down through a path's accounts.
+type descent struct {
+	path  string
+	end   int // of the part that key is for
+	key   accountKey
+	dir   accountKey
+	isDir bool
 }
 
-// other returns the key for the children, like this one, that have no account.
-func other(key string) string {
-	if strings.HasSuffix(key, "/") {
-		return otherDirs
+func descend(path string) descent { return descent{path: path, end: 1, isDir: true} }
+
+// next goes on to the path's next part. It must be at a directory.
+func (d *descent) next() {
+	slash := strings.IndexByte(d.path[d.end:], '/')
+	d.isDir = slash >= 0
+	if d.isDir {
+		d.end += slash + 1
+	} else {
+		d.end = len(d.path)
 	}
-	return otherFiles
+	d.dir, d.key = d.key, keyOf(d.path[:d.end])
+}
+
+// joinOthers ends a descent whose part has no account.
+func (d *descent) joinOthers() {
+	d.key = d.dir.others(d.isDir)
+	d.isDir = false
+}
+
+// nextAccount goes down one step of a path that has been added.
+func (u *usage) nextAccount(d *descent) *account {
+	d.next()
+	if a := u.accounts.Get(d.key); a != nil {
+		return a
+	}
+	d.joinOthers()
+	return u.accounts.Get(d.key)
+}
+
+// prefetch asks for the lowest accounts of some records. The higher ones are few, and stay in the processor's caches.
+func (u *usage) prefetch(records []record) {
+	for part := range slices.Chunk(records, prefetch.Batch) {
+		var room [3 * prefetch.Batch]accountKey
+		keys := room[:0]
+		for i := range part {
+			path := part[i].path
+			dir := keyOf(path[:strings.LastIndexByte(path, '/')+1])
+			keys = append(keys, dir, dir.others(false), keyOf(path))
+		}
+		for _, key := range keys {
+			u.accounts.Prefetch(key)
+		}
+		for _, key := range keys {
+			prefetch.Object(u.accounts.Get(key))
+		}
+	}
 }
 
 func (u *usage) add(path string, bytes int) {
-	a, rest := &u.root, path[1:]
-	for depth := 1; ; depth++ {
-		a.bytes += int64(bytes)
-		key, left := a.next(rest)
-		child := a.children[key]
-		if child == nil && !u.hasRoom(a, key, depth) {
-			key, left = other(key), ""
-			child = a.children[key]
+	a := &u.root
+	a.bytes += int64(bytes)
+	for d, depth := descend(path), 1; d.isDir; depth++ {
+		d.next()
+		child := u.accounts.Get(d.key)
+		if child == nil && !u.hasRoom(a, &d, depth) {
+			d.joinOthers()
+			child = u.accounts.Get(d.key)
 		}
 		if child == nil {
-			if a.children == nil {
-				a.children = map[string]*account{}
-			}
-			child = &account{}
-			a.children[strings.Clone(key)] = child
-			u.accounts++
+			child = &account{place: int32(len(a.children))}
+			a.children = append(a.children, child)
+			u.accounts.Set(d.key, child)
 		}
-		if left == "" {
-			child.bytes += int64(bytes)
-			return
-		}
-		a, rest = child, left
+		a = child
+		a.bytes += int64(bytes)
 	}
 }
 
 // hasRoom reports whether a child may have a new account. None may while its earlier events could be among the others'.
-func (u *usage) hasRoom(dir *account, key string, depth int) bool {
-	switch {
-	case dir.children[other(key)] != nil:
+func (u *usage) hasRoom(dir *account, child *descent, depth int) bool {
+	switch accounts := u.accounts.Len(); {
+	case u.accounts.Get(child.dir.others(child.isDir)) != nil:
 		return false
-	case other(key) == otherFiles:
-		return len(dir.children) < maxFilesInDir && u.accounts < maxWithFiles
+	case !child.isDir:
+		return len(dir.children) < maxFilesInDir && accounts < maxWithFiles
 	case depth <= topDepth:
-		return u.accounts < maxWithTopDirs
+		return accounts < maxWithTopDirs
+	default:
+		return depth <= maxDepth && accounts < maxWithDirs
 	}
-	return depth <= maxDepth && u.accounts < maxWithDirs
 }
 
 // remove takes bytes that were added.
 func (u *usage) remove(path string, bytes int) {
-	u.root.bytes -= int64(bytes)
-	for a, rest := &u.root, path[1:]; a != nil; {
-		key, left := a.next(rest)
-		if a.children[key] == nil {
-			key, left = other(key), ""
-		}
-		child := a.children[key]
+	a := &u.root
+	a.bytes -= int64(bytes)
+	for d := descend(path); d.isDir; {
+		child := u.nextAccount(&d)
 		if child.bytes -= int64(bytes); child.bytes == 0 {
-			delete(a.children, key)
-			u.accounts--
+			a.removeChild(child)
+			u.accounts.Delete(d.key)
 		}
-		if left == "" {
-			return
-		}
-		a, rest = child, left
+		a = child
 	}
+}
+
+func (a *account) removeChild(child *account) {
+	last := len(a.children) - 1
+	a.children[child.place] = a.children[last]
+	a.children[child.place].place = child.place
+	a.children = slices.Delete(a.children, last, last+1)
 }
 
 // isOver reports whether a path that has been added is over the share that it was last given.
 func (u *usage) isOver(path string) bool {
 	a := &u.root
-	for rest := path[1:]; a.children != nil && a.bytes > a.share && a.share > 0; {
-		key, left := a.next(rest)
-		a, rest = cmp.Or(a.children[key], a.children[other(key)]), left
+	for d := descend(path); d.isDir && a.bytes > a.share && a.share > 0; {
+		a = u.nextAccount(&d)
 	}
 	return a.bytes > a.share
 }
@@ -137,10 +188,7 @@ func (a *account) divide(share int64) {
 	if a.bytes <= share || share == 0 {
 		return
 	}
-	children := make([]*account, 0, len(a.children))
-	for _, child := range a.children {
-		children = append(children, child)
-	}
+	children := slices.Clone(a.children)
 	slices.SortFunc(children, func(x, y *account) int { return cmp.Compare(x.bytes, y.bytes) })
 	for i, child := range children {
 		fair := share / int64(len(children)-i)
