@@ -3,11 +3,16 @@ package history
 import (
 	"context"
 	"errors"
+	"math"
 	"os"
 	"slices"
 
 	"github.com/tallowmere/bastion/internal/clock"
 )
+
+// sampledBlocks is about how many of a segment's are read to tell whether it is worth trimming.
+// Most are not, since they were trimmed before, and would otherwise be read in full at each pass.
+const sampledBlocks = 4
 
 var errReplaced = errors.New("a file of the history has gone")
 
@@ -20,6 +25,7 @@ type keeper struct {
 	usage   usage
 	counted map[uint64]bool // the segments, by id, that are in the usage
 	checked map[uint64]int  // for each, how many of the purges it is known to obey
+	passes  int             // that trims have made over the segments
 }
 
 func newKeeper(h *History) *keeper {
@@ -264,12 +270,13 @@ func (k *keeper) dropOldest(ctx context.Context, s *segment) error {
 
 // eachRecord visits records of which nothing is good afterwards.
 func (k *keeper) eachRecord(s *segment, visit func(*record)) error {
-	return k.eachRecordUntil(s, func() bool { return false }, visit)
+	return k.eachRecordUntil(s, 1, func() bool { return false }, visit)
 }
 
-func (k *keeper) eachRecordUntil(s *segment, isDone func() bool, visit func(*record)) error {
+// eachRecordUntil reads one block in every stride, and other ones in the next pass.
+func (k *keeper) eachRecordUntil(s *segment, stride int, isDone func() bool, visit func(*record)) error {
 	return k.read(s, func(f segmentFile) error {
-		for i := 0; i < len(f.blocks) && !isDone(); i++ {
+		for i := k.passes % stride; i < len(f.blocks) && !isDone(); i += stride {
 			records, err := f.blocks[i].readRecords(f, &k.room)
 			if err != nil {
 				return err
@@ -312,7 +319,10 @@ func (k *keeper) trim(ctx context.Context) error {
 		}
 		overhead := snapshot{segments: segments}.size() - k.usage.root.bytes
 		k.usage.root.divide(max(limit/2-overhead, limit/4))
-		hasTrimmed, err := k.trimOldest(ctx, segments, limit/4*3)
+		hasTrimmed, err := k.trimOldest(ctx, segments, limit/4*3, sampledBlocks)
+		if err == nil && !hasTrimmed { // no event that is within its share is lost for a poor sample
+			hasTrimmed, err = k.trimOldest(ctx, segments, limit/4*3, math.MaxInt)
+		}
 		if err == nil && !hasTrimmed { // it is full of what is never trimmed
 			err = k.dropOldest(ctx, segments[0])
 		}
@@ -323,7 +333,8 @@ func (k *keeper) trim(ctx context.Context) error {
 	return nil
 }
 
-func (k *keeper) trimOldest(ctx context.Context, segments []*segment, target int64) (hasTrimmed bool, err error) {
+func (k *keeper) trimOldest(ctx context.Context, segments []*segment, target int64, sample int) (hasTrimmed bool, err error) {
+	k.passes++
 	isOver := func(r *record) bool {
 		return mayBeTrimmed(r.op) && k.usage.isOver(r.path) // mutant:H1-fair
 	}
@@ -339,9 +350,9 @@ func (k *keeper) trimOldest(ctx context.Context, segments []*segment, target int
 		if k.snapshot().size() <= target {
 			break
 		}
-		over := 0
-		isWorthWriting := func() bool { return int64(over) >= s.size()/4 }
-		err := k.eachRecordUntil(s, isWorthWriting, func(r *record) {
+		over, stride := 0, max(len(s.blocks)/sample, 1)
+		isWorthWriting := func() bool { return int64(over*stride) >= s.size()/4 }
+		err := k.eachRecordUntil(s, stride, isWorthWriting, func(r *record) {
 			if isOver(r) {
 				over += r.weight()
 			}
