@@ -151,13 +151,15 @@ func (k *keeper) sift(f segmentFile, w *segmentWriter, drops func(*record) bool,
 		return err
 	}
 	w.trims.addAll(trims)
+	dropped := newTrimGatherer(w.trims, k.trimBytes())
+	defer dropped.finish()
 	err = f.eachBlock(anyBlock, func(b *block, records []record) error {
 		w.setTimes(b.Oldest, b.Newest)
 		k.usage.prefetch(records)
 		kept := 0
 		for i := range records {
 			if r := &records[i]; drops(r) {
-				w.trims.addRecord(r)
+				dropped.add(r)
 			} else {
 				records[kept] = *r
 				kept++

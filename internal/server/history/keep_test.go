@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -333,6 +334,45 @@ func TestFittedTrimsSayAtLeastAsMuch(t *testing.T) {
 			if q := (&pb.HistoryQuery{Path: randomPath(), Recursive: dice.IntN(2) == 0}); exact.concerns(q) && !(fitted.concerns(q) && summary.concerns(q)) {
 				t.Fatalf("within %d bytes it says nothing of %v", limit, q)
 			}
+		}
+	}
+}
+
+func TestGatheredTrimsTellOfEveryRecordAndSpareTheNeighboursOfFew(t *testing.T) {
+	dice := rand.New(rand.NewPCG(7, 8))
+	for _, limit := range []int{0, 3000, math.MaxInt} {
+		set := trimSet{}
+		gatherer := newTrimGatherer(set, limit)
+		var records []record
+		for revision := range uint64(3000) {
+			r := record{at: pb.Position{Revision: revision}, path: fmt.Sprintf("/job/d%d/f%d", dice.IntN(4), dice.IntN(400))}
+			switch dice.IntN(20) {
+			case 0:
+				r.op = pb.HistoryEvent_IMPORT
+			case 1, 2, 3:
+				r.path = fmt.Sprint("/app/hot", dice.IntN(3))
+			}
+			records = append(records, r)
+			gatherer.add(&r)
+		}
+		gatherer.finish()
+		for _, r := range records {
+			q, isTold := &pb.HistoryQuery{Path: r.path}, false
+			if r.reachesBelow() {
+				q.Path += "/a/b"
+			}
+			for one, span := range set {
+				isTold = isTold || span.from <= r.at.Revision && r.at.Revision <= span.until && one.concerns(q)
+			}
+			if !isTold {
+				t.Fatalf("within %d bytes it says nothing of %s at %d", limit, q.Path, r.at.Revision)
+			}
+		}
+		if set.concerns(&pb.HistoryQuery{Path: "/app/quiet"}) {
+			t.Errorf("within %d bytes it tells of a file beside three hot ones", limit)
+		}
+		if isJoined := set.concerns(&pb.HistoryQuery{Path: "/job/d0/quiet"}); isJoined != (limit < math.MaxInt) {
+			t.Errorf("within %d bytes a crowded directory stands for its files: %v", limit, isJoined)
 		}
 	}
 }

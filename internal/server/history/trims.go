@@ -3,6 +3,7 @@ package history
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -56,6 +57,54 @@ func (ts trimSet) addRecord(r *record) {
 		t.scope = pb.HistoryBlock_Trim_IMPORT
 	}
 	ts.add(t, revisions{r.at.Revision, r.at.Revision})
+}
+
+// A trimGatherer adds many records to a set. Once that is over its limit, fit will put the crowded
+// directories in place of their files. So it does that at once, which spares an entry for each file of a bulk load.
+type trimGatherer struct {
+	set  trimSet
+	room int // bytes
+	dirs map[string]*gatheredDir
+}
+
+type gatheredDir struct {
+	files  int       // that have entries of their own
+	others revisions // of the records that have none; it is from > until while there are none
+}
+
+// crowdedDir is how many of a directory's files have entries before it counts as crowded.
+const crowdedDir = 32
+
+func newTrimGatherer(set trimSet, limit int) *trimGatherer {
+	return &trimGatherer{set: set, room: limit - set.bytes(), dirs: map[string]*gatheredDir{}}
+}
+
+// add keeps the record's path until finish.
+func (g *trimGatherer) add(r *record) {
+	parent := parentOf(r.path)
+	dir := g.dirs[parent]
+	if dir == nil {
+		dir = &gatheredDir{others: revisions{from: math.MaxUint64}}
+		g.dirs[parent] = dir
+	}
+	if g.room < 0 && dir.files >= crowdedDir && !r.reachesBelow() {
+		dir.others = revisions{min(dir.others.from, r.at.Revision), max(dir.others.until, r.at.Revision)}
+		return
+	}
+	entries := len(g.set)
+	g.set.addRecord(r)
+	if len(g.set) > entries {
+		dir.files++
+		g.room -= trimOverhead + len(r.path)
+	}
+}
+
+func (g *trimGatherer) finish() {
+	for path, dir := range g.dirs {
+		if dir.others.from <= dir.others.until {
+			g.set.add(trimmed{strings.Clone(path), pb.HistoryBlock_Trim_CHILDREN}, dir.others) // mutant:H1-gathered
+		}
+	}
 }
 
 func (ts trimSet) list() (list []*pb.HistoryBlock_Trim) {
@@ -194,12 +243,13 @@ func (ts trimSet) summary() (summary trimSet) {
 // join puts one entry for their directory in place of some, and returns about how many bytes that saves.
 func (ts trimSet) join(siblings []trimmed) (saved int) {
 	joined := trimmed{parentOf(siblings[0].path), pb.HistoryBlock_Trim_CHILDREN}
-	all := ts[siblings[0]]
+	all := revisions{from: math.MaxUint64}
 	for _, t := range siblings {
 		if t.scope != pb.HistoryBlock_Trim_PATH {
 			joined.scope = max(joined.scope, t.scope, pb.HistoryBlock_Trim_SUBTREE)
 		}
-		all = revisions{min(all.from, ts[t].from), max(all.until, ts[t].until)}
+		own := ts[t]
+		all = revisions{min(all.from, own.from), max(all.until, own.until)}
 		delete(ts, t)
 		saved += trimOverhead + len(t.path)
 	}
