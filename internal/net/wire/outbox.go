@@ -48,9 +48,6 @@ func (o *Outbox) Take() Outbox {
 	return taken
 }
 
-// Len returns how many connections Flush has to write to.
-func (o *Outbox) Len() int { return len(o.conns) }
-
 // Empty reports whether Flush has nothing to do.
 func (o *Outbox) Empty() bool { return len(o.conns) == 0 }
 

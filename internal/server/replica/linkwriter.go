@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -40,17 +39,17 @@ func (r *Replica) flushLinks(isLarge, isPressed bool) {
 		switch w := &r.toProxies[i]; {
 		case !w.queueAdded():
 		case isLarge:
-			r.aside.Go(func() { w.run(&r.linkPace) })
+			r.aside.Go(w.run)
 		case isPressed:
 			started = append(started, w)
 		default:
-			w.run(nil)
+			w.run()
 		}
 	}
 	if len(started) > 0 {
 		r.aside.Go(func() {
 			for _, w := range started {
-				w.run(nil)
+				w.run()
 			}
 		})
 	}
@@ -72,8 +71,7 @@ func (w *linkWriter) queueAdded() (mustRun bool) {
 	return !wasRunning
 }
 
-// run rests between its writes if it is given a pace.
-func (w *linkWriter) run(pace *writePace) {
+func (w *linkWriter) run() {
 	for queued := w.take(); len(queued) > 0; queued = w.take() {
 		began := time.Now()
 		var out wire.Outbox
@@ -83,12 +81,8 @@ func (w *linkWriter) run(pace *writePace) {
 				out.Send(d.conn, part, !part.Bulk)
 			}
 		}
-		writes := out.Len()
 		out.Flush()
 		w.busy.Add(int64(time.Since(began)))
-		if pace != nil {
-			time.Sleep(pace.restAfter(clock.Now(), writes))
-		}
 	}
 }
 
