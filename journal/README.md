@@ -88,7 +88,7 @@ A page is marked **superseded** where a later one replaced its design. Pages nam
 | [inventory](inventory.md) | the cell stores its members' zones and its proxies, so that `status` and `roll` forget neither |
 | [replace-or-copy](replace-or-copy.md) | a restore is told which it is, and a caller that meets both cells never picks by chance |
 | [stages](stages.md) | a master on many cores: its stages, the models of their races, and what each step gained |
-| [master-waits](master-waits.md) | what a busy master waited for: stops of the shards, threads, and fetches from the store |
+| [master-waits](master-waits.md) | what a busy master waited for: stops of the shards, threads, and fetches from the store; where its CPU goes in a region's burst, and four cures |
 | [plan-and-install](plan-and-install.md) | an entry is decided beside the readers, against an overlay and checked guesses; what each kind of change costs |
 | [trailing](trailing.md) | the index of children and the feeds' record are brought up to date by whoever needs them first |
 | [uncached-names](uncached-names.md) | a write to a name that nobody caches invalidates nothing, and which commands still must |

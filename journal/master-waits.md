@@ -2,7 +2,9 @@
 
 **In short.** The [master in stages](stages.md) was not short of CPU. Its coordinator and its shards took turns where they were meant to overlap, all of them queued for eight threads,
 and every fetch from the store went round through the coordinator. With those mended, `first-reads` is served at its full 300,000 a second, where it had 151,000.
-**`region` at scale 1 still misses its marks:** on eight cores the master barely keeps up with the steady load, and never with the burst. It was not timed on more.
+**`region` at scale 1 still misses its marks.** On virtual machines of eight cores the master barely keeps up with the steady load, and never with the burst.
+[With eight whole cores](#what-remains) it makes the burst's 53,500 changes a second in a smaller cell, at a p99 of 160 to 200 ms against the mark's 25. What remains is CPU, spread over a dozen parts.
+[Four cures](#four-more-cures) were built and measured. Only a cheaper history was kept, and it moved no wait that we could measure.
 
 ## The question for several machines
 
@@ -89,10 +91,70 @@ A lone caller, in two cells of three that ran at once on a crowded machine, thre
 - Some drivers logged in 170 sessions a second while the others did 5,000. We looked for an unfair shard. It was the proxies' window for logins.
 - The first version let fetched contents pile up at a shard that was behind, with no charge. A reading of the code found that.
 
+## What remains
+
+The question was whether the stages or the machine had set the limit above. So a master was given eight cores of a quiet machine of 32 (AMD EPYC, family 25), and its two followers five each.
+Packed drivers on the other 14 offered the burst's changes through 72 links: 53,500 a second, with 110,000 reads. The cell had only 56,000 sessions and 1.5 million files, and a history of 256 MiB that was full.
+There was no TLS and no fault, and every answer was checked. The drivers were 12 to 17 ms late at p99, over the 10 allowed.
+The workload and script are in git, in "experiment: let answers gather when writes to links are very many".
+
+**It kept up in all five runs on eight cores,** with 6.6 to 6.8 of them, a median write of 37 to 54 ms and a p99 of changes of 160 to 197. In a sixth a replica with five cores won the election, and made 41,000.
+So the stages can carry the burst, with nothing to spare. A real region adds KeepAlives, TLS, a larger heap and a network that takes a core or more, which is why those machines fall short.
+
+These are the two runs of `00541757` on eight cores, by profiles of 10 s. The rooflines are calculated, at 0.06 µs for each line of memory that must be touched, with the copying and hashing, and 5 µs for a system call on a socket.
+
+| | cores | µs for each | roofline |
+|---|---|---|---|
+| shards | 1.42, 1.54 | 9 for a change or read | about 1 |
+| reading and decoding links; encoding and writing | 0.90, 0.97; 0.52, 0.56 | 9 for a change or read | about 1.5, at 20,000 calls a second each way |
+| the coordinator; the planner | 0.79, 0.80; 0.38, 0.38 | 15; 7 for a change | 2 for both |
+| the history: trimming; recording | 0.50, 0.44; 0.26, 0.23 | 13 for a change | about 2, with one read of a file for every second change |
+| the collector | 0.38, 0.41 | | none |
+| fetches; compactions and flushes | 0.36, 0.40; 0.35, 0.34 | | |
+| all of the master | 6.66, 6.77 | **125 for a change,** with its two reads | about 15 |
+
+No part has over a quarter, and no function but the kernel's over a twentieth. The coordinator is the first single thread to fill, at about 67,000 changes a second on these processors.
+
+## Four more cures
+
+"A crowded machine" below is seven cores of a busy one (family 26), with that workload at 12,500 changes a second through 12 links. Its figures are the master's CPU in 10 s, of about 19 s in all.
+
+**1. A cheaper trim of the history. Kept.** We expected the cost to be in copying the events that stay. It was in bookkeeping for those that go.
+
+| each with those above it | `BenchmarkAFullHistory/region`, µs an event | the trimmer's CPU on a crowded machine, just after a load |
+|---|---|---|
+| before | 8.1, 8.6, 9.0 | 2.6 s |
+| A path's accounts are found by hash, and prefetched. They were a tree of maps. | 6.9, 7.3, 7.7 | not run |
+| A file is judged from four of its blocks. Each pass read all that it then left alone. | 6.7, 7.2, 7.4 | 2.7, 2.6 s |
+| A crowded directory's trims are gathered at once. Each of 80,000 creations in a file had an entry, only to be joined. | 7.6, 7.7, 7.7, beside 7.0, 7.3, 7.4 without | **0.9, 1.2 s** |
+
+The benchmark has only scattered overwrites, and so hid the largest cost: a region's first trims are of its ten million creations. A trace on many machines had shown the same function.
+The last step costs scattered overwrites 0.4 µs. On the quiet machine, where the creations had gone before the profile, trimming fell from 0.50 and 0.44 cores to 0.35, 0.35 and 0.40.
+
+**2. Fewer writes to links. Removed.** Past 20,000 writes a second the writers rested, for up to 3 ms. The quiet machine's newer build had this and the first cure, and ran in turn with `00541757`.
+
+| | before | with both |
+|---|---|---|
+| the writers, cores | 0.52, 0.56 | 0.52, 0.47, 0.44 |
+| all of the master | 6.66, 6.77 | 6.58, 6.61, 6.65 |
+| median write; p99 of changes, ms | 52, 37; 197, 160 | 54, 46, 48; 191, 182, 192 |
+
+A busy writer already gathers, so there was little to save. It may pay where each packet is dear, as on those virtual machines. That was not tried.
+
+**3. Files of up to 512 bytes in memory. Not kept.** It changes two constants. On a crowded machine fetches fell from 1.0 to 1.3 s to 0.2 and 0.3, and the history's recording from 0.5 to 0.3.
+That is a twentieth of the master, for 125 MiB more in each replica with 1.5 million files. The mark for memory is already missed, and the 256 bytes are part of the replicated cap, so it needs a cell version.
+
+**4. A larger cache of the store's blocks. Not kept.** `BenchmarkFollower -job region` took turns with 24 and 120 MiB in one process. A read by key took 26, 41, 29 and 78 µs with the first, and 25 and 48 with the second, with the background's CPU.
+The store's depth, which went between 3 and 22, decided more than the cache. Each read asks about ten levels.
+
+To tick within an install's stop was not built. A tick takes in requests, whose answers would then come after the entry's poll had begun (L1). That needs a model first.
+
+The packed drivers' profile is as flat as [before](packed-drivers.md): in one of `region`, the collector and its barriers had a sixth, and listings under a tenth. Nothing there would halve them, so nothing was changed.
+
 ## What to build next
 
-1. **Let the stages go before the background.** When cores are short, the history, compactions, fetches and the collector take about two of them, and each install waits for the last shard to get one.
-   One busy core more was enough to make the fourth row above. Go has no priorities, so those jobs must pace themselves by the master's load.
-2. Tick in the stop of an install. Under overload that would halve the stops.
-3. Keep files of up to 512 bytes in memory. By the sizes in `first-reads` that spares two thirds of its fetches, and by those in `region` it costs each replica about 850 MB.
-4. Then the chain of install, Save and plan, at about 13 µs a change, and the coordinator's 12 fill together, near 75,000 changes a second.
+1. **Give a region's master 16 cores, and time that.** No run has had them with a million sessions. It is the only step that is likely to meet the mark of 1 s by itself.
+2. **Take objects out of a request's way.** Allocation and the collector are about a sixth of the master, and each collection holds up the stages when cores are short. Decode an `Uplink` into memory that is used again, and encode answers straight into the link's buffer.
+3. **Read contents without searching the store.** Fetches and the history's reads each search ten levels for a key whose place has not changed. Compactions that gather blob files also read a file's index again for most values, which was 6% of one follower's profile.
+4. Tick in the stop of an install. On many machines the coordinator waited for the shards for 28% of a burst.
+5. Then the coordinator fills. Shards that invalidate, encode and reply would take a third of its work. Beyond that entries must be installed in parts, side by side.

@@ -85,7 +85,7 @@ bastion-lab run lab/workloads/region.yaml --packed --json FILE
 **It fell behind in the first seconds of the warm-up, before any fault, and the longest wait grew by a second each second.** The machine was full, and the drivers took two thirds of it and were late. So this run does not show the master's limit.
 Caches lapsed by the hundred thousand once the drivers were a second late. We took no profile.
 
-The five calls, two of `cas` and three writes, failed with "the cell has forgotten the results in this session's idle lanes", which is an unknown outcome. We did not trace them.
+The five calls, two of `cas` and three writes, failed with "the cell has forgotten the results in this session's idle lanes", which is an unknown outcome. We did not trace them, but [a cause of that error](../lanes.md#giving-lanes-back) was later reproduced and cured.
 
 ## `region` at 0.25, packed, at three times its rates
 
