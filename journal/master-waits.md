@@ -113,7 +113,7 @@ These are the two runs of `00541757` on eight cores, by profiles of 10 s. The ro
 | fetches; compactions and flushes | 0.36, 0.40; 0.35, 0.34 | | |
 | all of the master | 6.66, 6.77 | **125 for a change,** with its two reads | about 15 |
 
-No part has over a quarter, and no function but the kernel's over a twentieth. The coordinator is the first single thread to fill, at about 67,000 changes a second on these processors.
+No part has over a quarter. The coordinator is the first single thread to fill, at about 67,000 changes a second on these processors.
 
 ## Four more cures
 
@@ -141,7 +141,7 @@ The last step costs scattered overwrites 0.4 µs. On the quiet machine, where th
 
 A busy writer already gathers, so there was little to save. It may pay where each packet is dear, as on those virtual machines. That was not tried.
 
-**3. Files of up to 512 bytes in memory. Not kept.** It changes two constants. On a crowded machine fetches fell from 1.0 to 1.3 s to 0.2 and 0.3, and the history's recording from 0.5 to 0.3.
+**3. Files of up to 512 bytes in memory. Not kept.** It changes two constants. On a crowded machine fetches took 0.2 and 0.3 s, where they had taken 0.9 to 1.3. The history's recording fell from 0.5 s to 0.3.
 That is a twentieth of the master, for 125 MiB more in each replica with 1.5 million files. The mark for memory is already missed, and the 256 bytes are part of the replicated cap, so it needs a cell version.
 
 **4. A larger cache of the store's blocks. Not kept.** `BenchmarkFollower -job region` took turns with 24 and 120 MiB in one process. A read by key took 26, 41, 29 and 78 µs with the first, and 25 and 48 with the second, with the background's CPU.
