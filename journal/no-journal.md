@@ -87,7 +87,7 @@ Our first try synced only the folder. That ended the stale names, and left the s
 | without extents: the log was garbled | 3 of 8 | 0 of 8 |
 | plain, or without extents: `e2fsck` found a block with two owners | 9 of 16 | 0 of 16 |
 
-With blocks of 4 KiB, the default for a disk of any useful size, we saw no harm in 14 trials before the change. The trials after it were mounted with `noinit_itable`, to keep the case above out of them.
+With the default features and blocks of 4 KiB we saw no harm in 14 trials before the change. The trials after it were mounted with `noinit_itable`, to keep the case above out of them.
 
 ## What it still assumes
 
