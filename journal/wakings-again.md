@@ -4,7 +4,7 @@
 
 The main job's servers took [7 to 19% more CPU](runs/after-the-credit.md) than the release's, where the mark is 0.65 of it. The master had threads waiting beside idle cores, and seemed to write 272 MiB/s.
 
-**In short.** The rise was most likely the master's extra threads, and early polls that a busy machine set off. Five small changes should together save about an eighth. **The marks for CPU, steady p99 and the worst second are not met.**
+**In short.** The rise was most likely the master's extra threads, and early polls that a busy machine set off. By their single effects at full size, five small changes should save about an eighth. Together, on a small and crowded machine, they saved only 2% and made calls slower. **The marks for CPU, steady p99 and the worst second are not met.**
 
 ## Where the CPU goes
 
@@ -80,7 +80,19 @@ The last five rows, and the two that were kept above the dozing, were in the fir
 - **A read waits for the poll of an entry in flight,** but for no longer than that gap. With no entry in flight it has a poll at once.
 - **The coordinator runs the shards up to a load of 5,000.** The variant's 7,500 would leave it too little time for anything else.
 
-**The five were not timed together, nor on `region`,** whose master takes over four cores and so has 16 threads.
+**The five were not timed together at full size, nor on `region`,** whose master takes over four cores and so has 16 threads.
+They were at scale 0.57, with a fifth or less of the cached reads, on nine cores of a machine with a load average near 100. The change of threads can hardly show there. Three runs each, in turn:
+
+| | before | after |
+|---|---|---|
+| servers' CPU, s | 113.6, 114.8, 110.1 | 110.1, 109.5, 112.3 |
+| replicas' | 77.7, 78.1, 75.0 | 73.0, 72.5, 74.9 |
+| write p50, ms | 4.5, 5.0, 4.1 | **6.1, 5.1, 5.4** |
+| `check` p50 | 2.8, 2.9, 2.6 | **3.5, 3.1, 3.3** |
+| steady p99 | 24, 78, 30 | 40, 36, 38 |
+
+We did not trace that loss. Slow syncs keep an entry in flight for longer, so more reads wait, and early polls may pay where threads wake so late.
+If a quiet machine shows it too, take out the shared poll first, and then the whole gap.
 
 ## The slowest hundredth
 
