@@ -41,4 +41,12 @@ The two runs with 6.4 s were not traced. The guess is that the agent had taken a
 Each call with a session costs an agent a new connection, and Java has one renewal under way at a time. So a lease must outlast two calls. With a lease of 3 s, an agent that called the replicas was safe for 60 to 100% of the time at a round trip of 0.4 s, and for 9% at 0.8 s, before and after.
 Sending the first frame with the hello would save a round trip. It was not tried.
 
-A cell that was founded with these relays already slow had no master for over 80 s in two starts of four, one with each program. That was not traced.
+A cell that was founded with these relays already slow had no master for over 80 s in two starts of four, one with each program.
+
+## Votes that were always split
+
+With round trips of 0.4 and 0.6 s from the start, seven new cells of eight had no master in 30 s, and as many of `1c4515cb`'s. Replicas that start together know no round trip yet, so their turns are 20 ms apart and all campaign at once.
+Each then tries again after the same three round trips and a random 0.1 s, which is too little to part them. Now a candidate whose vote has failed before also waits for its turn, by a round trip for each voter before it. An ordinary failover does not reach that.
+Eight cells of eight then took a write in 10 to 19 s, and a simulated one has a master after 19 round trips.
+
+At 1.4 s the votes are no longer split, but each master gives up before it serves. We infer that its first commit outlasts `stepDownTimeout`, which has no term for the round trip. That is bug 61.

@@ -158,7 +158,11 @@ func (f *follower) awaitMaster(now clock.Instant) {
 // awaitVotes sets the timer for the next campaign, should this one fail.
 func (f *follower) awaitVotes(now clock.Instant) {
 	timeout := f.timer.detector.timeout(now)
-	f.timer.set(now, timeout/2+f.randomUpTo(timeout/2)+3*f.peers.exchangeTime())
+	wait := timeout/2 + f.randomUpTo(timeout/2) + 3*f.peers.exchangeTime()
+	if f.timer.elections > 1 { // votes keep being split, so chance is too little beside the round trip: take turns
+		wait += f.peers.roundTrip * time.Duration(f.log.position.members.votersBetween(f.master.name, f.cfg.Name))
+	}
+	f.timer.set(now, wait)
 }
 
 func (f *follower) randomUpTo(d time.Duration) time.Duration {
