@@ -1,0 +1,31 @@
+package session
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
+)
+
+// Links that flap make clients ping, so their proxy says that it is busy. They also make renewals slow. The client allows for both.
+func TestKnownIssueIdleClientIsSlowToLeaveAProxyThatFlappedAndThenVanished(t *testing.T) {
+	s, now := opened(pb.DefaultSessionLease, pb.DefaultCacheLease)
+	var keepAlive int64
+	for keepAlive == 0 {
+		now = s.Deadline()
+		s.Tick(now)
+		s.Flush(func(f *pb.ClientFrame, _ bool) { keepAlive = f.KeepAlive })
+	}
+	now = now.Add(800 * time.Millisecond)
+	s.Tick(now)
+	leases := &pb.Leases{Session: int64(pb.DefaultSessionLease), Cache: int64(pb.DefaultCacheLease), Grace: int64(pb.DefaultGrace)}
+	s.Receive(now, &pb.ServerFrame{Busy: true, Renewal: &pb.Renewal{KeepAlive: keepAlive, Leases: leases}})
+	knownbug.Expect(t, func() error {
+		if searched, left := silence(s, now); left > 5*time.Second && (searched == 0 || searched > 5*time.Second) {
+			return fmt.Errorf("it searched after %v, and left after %v", searched, left)
+		}
+		return nil
+	})
+}
