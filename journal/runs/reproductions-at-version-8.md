@@ -2,6 +2,23 @@
 
 An independent test ran these on the real programs, each in namespaces of its own. Its tester had written none of the code, and then wrote the two fixes below.
 
+The first pass was at `fc794137`. The last was on the release's code, `508c152f`, and found no loss or wrong answer, and no bug that had come back.
+
+## The last pass
+
+It ran on six cores: most scripts six at a time, and the twelve that had [failed on crowded cores](#on-crowded-cores) alone on four.
+
+| what | result |
+|---|---|
+| 175 reproductions | 143 pass unchanged, and 29 as [mended copies](#mended-copies). Two fail as documented limits, as in the first pass. One could not set up. |
+| kazoo's suite | 470 pass, 3 are skipped, and the same 6 fail. |
+| Data of eight earlier programs, and the way back to `1c4515cb` | as [below](#data-of-earlier-programs) |
+| A cell beside its restoration, in the clear | All 408 callers did as [below](#a-cell-beside-its-restoration). In TLS that was run at `b70c8e5f`, and not again. |
+| ext4 without a journal, mounted with `noinit_itable` | 24 cuts lost nothing. |
+
+**The one** was `empty_guard_is_no_guard`, whose cell never started. The script listens on ports from the kernel's ephemeral range, which another replica's outgoing connection can take first.
+Its founding alone failed 9 times in 393, each time with `address already in use`. The failed run kept only one replica's log, which looks the same. A copy with fixed ports passed.
+
 ## Found and fixed
 
 | what | how it showed | fix |
@@ -16,7 +33,7 @@ An independent test ran these on the real programs, each in namespaces of its ow
 There are 179. Four were not run, since they need `b30bd03c` or `a02c09d` to be running: `roll-over-the-previous-release-stops-the-cell`, `replica-that-goes-back-stops-every-new-proxy`,
 `upgrade-refuses-a-replica-of-a-cell-just-raised-to-3` and `upgrade-refuses-an-http-holders-own-sequencer`. Nor were the controls, or the scripts of `a02c09d`'s bugs.
 
-The first pass was at `fc794137`, six or more at a time on four cores that were also running the rest of this page.
+The first pass ran six or more at a time on four cores that were also running the rest of this page.
 
 | bugs of | pass | pass once mended | fail on crowded cores, and pass alone | fail, as a documented limit |
 |---|---|---|---|---|
