@@ -257,6 +257,7 @@ A page is marked **superseded** where a later one replaced its design. Pages nam
 | [last-violations-of-the-simulator](runs/last-violations-of-the-simulator.md) | thirteen seeds traced: one fault of the simulator, one cell with half of its voters bad, and two known issues |
 | [reproductions-at-version-8](runs/reproductions-at-version-8.md) | the reproductions, kazoo, old data, a cell beside its restoration and ext4 without a journal, with two fixes |
 | [sweeps-at-version-8](runs/sweeps-at-version-8.md) | 20,000 seeds of the simulator and half an hour of torture, on the last code |
+| [last-check-of-version-8](runs/last-check-of-version-8.md) | the recorded check of every promise after the last change, with the history, agents, mirrors, floods and 0.7's programs |
 | [last-check-of-version-7](runs/last-check-of-version-7.md) | torture, the recorded check, the simulator, the reproductions and the main job, after the last fixes |
 | [last-check](runs/last-check.md) | the rest of that check: 40,000 seeds, torture, power cuts, the upgrade and the reproductions, and two fixes |
 | [review-of-crowds](runs/review-of-crowds.md) | an independent review of the queue of logins, scouts, moved sessions and the master's symptoms |
