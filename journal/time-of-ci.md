@@ -37,3 +37,5 @@ All were caught, in 21 minutes of CPU and four and a half of waiting, on eight s
 
 - To put the broken body in a block of the same function would have changed what `:=` means beside parameters and named results. Hence the copy.
 - To name the mutant by the program's path, so that it reached every child, missed more mutants than the environment did. We did not find out why.
+
+On an idle machine with 32 cores of the quicker kind, the first phase (models, lint, cores, seeds and mutants) then took 310 s, with only the modules and some dependencies in the cache.
