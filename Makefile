@@ -65,7 +65,7 @@ known-bug-test:
 	if [ $$status != 0 ]; then echo "A known bug did not show as KNOWN_ISSUES.md says. That fails nothing: see above whether it has been fixed."; fi
 
 # The commit of the last release. Its newest cell version must be older than this one's.
-PREVIOUS_RELEASE = 1c4515cb7865d3742af0bff9eb521dd677910f9c
+PREVIOUS_RELEASE = 13a468f2811385e7bdb692c8b5ed0a564b6ee6ae
 upgrade-test:
 	lab/promises/upgrade-from.sh $(PREVIOUS_RELEASE)
 

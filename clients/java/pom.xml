@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.github.tallowmere</groupId>
   <artifactId>bastion-client</artifactId>
-  <version>0.8.0</version>
+  <version>0.9.0</version>
   <name>Bastion client</name>
   <description>Files, locks, elections, groups and fencing in a Bastion cell. It needs only Java 17.</description>
   <url>https://github.com/tallowmere/bastion</url>

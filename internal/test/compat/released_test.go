@@ -24,7 +24,7 @@ import (
 )
 
 // releases have the cell version of each. Their own programs made testdata/released, by its make.sh.
-var releases = map[string]uint32{"f1bc38a5": 1, "a02c09d": 2, "b30bd03c": 3, "10c139ec": 6, "1c4515cb": 7}
+var releases = map[string]uint32{"f1bc38a5": 1, "a02c09d": 2, "b30bd03c": 3, "10c139ec": 6, "1c4515cb": 7, "13a468f2": 8}
 
 // earlyProgram is the first commit of version 1, from before cells and members had ids.
 const earlyProgram = "926fc777"
