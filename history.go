@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"math/rand/v2"
 	"strconv"
 	"strings"
@@ -27,7 +28,7 @@ type Record struct {
 	Detail    string // for people
 
 	Size     int    // of what a put wrote
-	Replaced uint64 // the generation that a put or a deletion replaced, at which ReadAt gives it
+	Replaced uint64 // the revision just before a put or a deletion, at which ReadAt gives what that replaced
 	Grant    uint64 // the number of a lock's sequencer
 	Shared   bool   // the lock's mode
 	Until    uint64 // the last revision that a gap may have
@@ -63,7 +64,10 @@ func recordOf(e *pb.HistoryEvent) Record {
 	}
 	switch e.Op {
 	case pb.HistoryEvent_PUT, pb.HistoryEvent_DELETE:
-		r.Replaced = e.Old.GetGeneration()
+		// The old node's generation would not do: at that an import may have hidden it, or the history not have begun.
+		if e.Old != nil {
+			r.Replaced = e.Revision - 1
+		}
 	case pb.HistoryEvent_GAP:
 		r.Detail = "no replica has these revisions: they are too old, or were never recorded"
 	case pb.HistoryEvent_TRIMMED:
@@ -169,6 +173,25 @@ func (h *History) All(ctx context.Context) (all []Record, err error) {
 
 // Rest returns the query that goes on where this one is, as in another session.
 func (h *History) Rest() HistoryQuery { return h.rest }
+
+// eventsAfter yields those so far that follow a revision, and ends with any error.
+func (c *Client) eventsAfter(ctx context.Context, path string, isRecursive bool, revision uint64) iter.Seq2[*pb.HistoryEvent, error] {
+	return func(yield func(*pb.HistoryEvent, error) bool) {
+		page := &pb.HistoryPage{Through: pb.EndOfRevision(revision).Proto(), More: true}
+		for page.More {
+			var err error
+			if page, err = c.askHistory(ctx, &pb.HistoryQuery{Path: path, Recursive: isRecursive, After: page.Through}); err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, e := range page.Events {
+				if !yield(e, nil) {
+					return
+				}
+			}
+		}
+	}
+}
 
 func (c *Client) askHistory(ctx context.Context, q *pb.HistoryQuery) (*pb.HistoryPage, error) {
 	request := &pb.Request{History: q}

@@ -6,6 +6,7 @@ package bastion
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/tallowmere/bastion/internal/name"
@@ -63,6 +64,8 @@ type past struct {
 type pastNode struct {
 	File
 	hasContents bool
+	// isChangedZooKeeperNode is set even if the node looks the same again, since no reader is given its ZooKeeper ACL.
+	isChangedZooKeeperNode bool
 }
 
 func newPast(path string, revision uint64, isRecursive bool) (*past, error) {
@@ -118,11 +121,17 @@ func (p *past) take(e *pb.HistoryEvent) {
 			n = &pastNode{File: File{Stat: pastStat(old)}}
 			p.nodes[e.Path] = n
 		}
+		n.isChangedZooKeeperNode = n.isChangedZooKeeperNode || changesZooKeeperNode(e)
 		if old.HasContents || old.Dir {
 			n.Data = string(old.Contents)
 			n.hasContents = true
 		}
 	}
+}
+
+// changesZooKeeperNode reports whether an event changes what only ZooKeeper's clients can, in a node that was there.
+func changesZooKeeperNode(e *pb.HistoryEvent) bool {
+	return e.Old.GetZookeeper() && (e.Op != pb.HistoryEvent_SET_ACL || e.Detail == pb.ZooKeeperACLDetail)
 }
 
 // isImported reports whether the node at a path was out of sight at the revision, though it may be older.
@@ -156,6 +165,36 @@ func (p *past) resolve(path string, now *File) (*File, error) {
 		return &File{n.Stat, now.Data}, nil
 	}
 	return nil, p.dropped(path)
+}
+
+// subtree returns all the nodes that there were. It takes those of a moment between the revision and the last catchUp.
+func (p *past) subtree(now Tree) (map[string]*File, error) {
+	root := p.query.Path
+	if p.isTrimmed { // mutant:H1-revert-trimmed
+		// Only below a file can nothing have been lost.
+		if then, _ := p.resolve(root, now.find(root)); then == nil || then.Dir || now.Len() > 1 {
+			return nil, p.dropped(root)
+		}
+	}
+	nodes := map[string]*File{}
+	for _, path := range slices.AppendSeq(slices.Collect(maps.Keys(now.nodes)), maps.Keys(p.nodes)) {
+		then, err := p.resolve(path, now.find(path))
+		if err != nil {
+			return nil, err
+		}
+		if then != nil {
+			nodes[path] = then
+		}
+	}
+	return nodes, nil
+}
+
+// find returns nil if there is no node at a path.
+func (t Tree) find(path string) *File {
+	if f, ok := t.Get(path); ok {
+		return &f
+	}
+	return nil
 }
 
 func (p *past) dropped(path string) error {

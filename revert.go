@@ -1,5 +1,8 @@
 package bastion
 
+// A revert is planned whole (revertplan.go), and made by one or more transactions. Each is guarded by the generations
+// that the plan saw, or that the revert itself has given since. At the end the subtree must be at just those generations.
+
 import (
 	"context"
 	"errors"
@@ -7,7 +10,6 @@ import (
 	"hash/fnv"
 	"maps"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/name"
@@ -23,7 +25,12 @@ type Revert struct {
 	// ID is the same for two plans only if no file that they could change has changed in between.
 	ID string
 
-	transactions [][]Op
+	transactions [][]Op // with no guards, but for those of directories above Path
+	refusal      error  // set if the caller lacks a right that one of several transactions needs
+
+	seenAt   uint64            // the revision at which the subtree was read
+	seen     generations       // of the nodes that are not left alone
+	imported map[string]uint64 // the instances of the sequential files that another cell has named
 }
 
 // A RevertStep is what a Revert does to one path.
@@ -40,15 +47,15 @@ func (r *Revert) Transactions() int { return len(r.transactions) }
 // deletions. It changes nothing. The caller must have had the right to read all of it then, and have it now.
 //
 // Ephemeral files and sequential ones, such as a queue's items, are neither brought back nor removed. It fails with
-// ErrInvalid if ZooKeeper's nodes differ, and with ErrMissed if the history has a gap or a purge since. It takes WithProgress.
+// ErrInvalid if ZooKeeper's nodes have changed, and with ErrMissed if the history has a gap or a purge since. It takes WithProgress.
 func (c *Client) PlanRevert(ctx context.Context, path string, to uint64, opts ...TreeOption) (*Revert, error) {
-	p, err := newPast(path, to, true)
+	past, err := newPast(path, to, true)
 	if err != nil {
 		return nil, err
 	}
 	tree, err := c.readForRevert(ctx, path, opts)
 	if err == nil {
-		err = p.catchUp(ctx, c, treeOptionsOf(opts).progress)
+		err = past.catchUp(ctx, c, treeOptionsOf(opts).progress)
 	}
 	switch {
 	case err != nil:
@@ -56,17 +63,18 @@ func (c *Client) PlanRevert(ctx context.Context, path string, to uint64, opts ..
 	case tree.Revision < to:
 		return nil, pb.Errorf(pb.Code_MISSED, "this cell has yet to reach revision %d", to)
 	}
-	planner := revertPlanner{Revert: &Revert{Path: path, To: to, ID: revertID(tree, to)}, past: p, tree: tree}
-	if err := planner.compare(); err != nil {
+	goal, err := newRevertGoal(ctx, c, past, tree, treeOptionsOf(opts).progress)
+	if err != nil {
 		return nil, err
 	}
-	if planner.then[path] != nil && planner.now(path) == nil {
-		planner.outerACL, planner.outerChecks = c.aclAbove(ctx, path)
-	}
-	if err := planner.plan(); err != nil {
+	plan, err := planRevert(ctx, c, goal)
+	if err != nil {
 		return nil, err
 	}
-	return planner.Revert, nil
+	plan.To, plan.seenAt, plan.imported = to, tree.Revision, goal.imported
+	plan.seen = plan.generationsIn(tree)
+	plan.ID = fmt.Sprintf("%016x", to+plan.seen.sum())
+	return plan, nil
 }
 
 func (c *Client) readForRevert(ctx context.Context, path string, opts []TreeOption) (Tree, error) {
@@ -77,47 +85,101 @@ func (c *Client) readForRevert(ctx context.Context, path string, opts []TreeOpti
 	return tree, err
 }
 
-// aclAbove returns the ACL that a new node at a path would have, or nil if the caller cannot tell. The checks fail once that is no longer so.
-func (c *Client) aclAbove(ctx context.Context, path string) (_ *ACL, checks []Op) {
-	for path != name.Root {
-		path, _ = name.Split(path)
-		above, err := c.fetchNode(ctx, path)
-		if err != nil {
-			break
-		}
-		if above != nil {
-			return &above.ACL, append(checks, OpCheck(path, IfACLGeneration(above.ACLGeneration)))
-		}
-		checks = []Op{OpCheck(path, IfGeneration(0))}
-	}
-	return nil, nil
-}
-
 // Revert carries out a plan as new writes, and returns the last one's revision, or 0 if there was nothing to do. It fails with
-// ErrConflict if the files have changed since the plan was made. If it fails after the first of several
-// transactions, those that were made stay made, and a new plan has the rest. Once the first is made, it waits out
-// an overload until the context ends. It takes WithProgress.
+// ErrConflict if the files have changed since the plan was made, and with ErrPermission, before any change, if the caller lacks a right
+// that it needs. If it fails after the first of several transactions, those that were made stay made, and a new plan has the rest.
+// Once the first is made, it waits out an overload until the context ends. It takes WithProgress.
 func (c *Client) Revert(ctx context.Context, plan *Revert, opts ...TreeOption) (revision uint64, err error) {
-	tree, err := c.readForRevert(ctx, plan.Path, opts)
-	if err != nil {
+	if plan.refusal != nil { // mutant:H3-rights
+		return 0, plan.refusal
+	}
+	if err := c.checkUnchanged(ctx, plan, opts); err != nil || len(plan.transactions) == 0 {
 		return 0, err
 	}
-	if revertID(tree, plan.To) != plan.ID { // mutant:H3-meanwhile
-		return 0, pb.Errorf(pb.Code_CONFLICT, "%s has changed since the revert was planned, and nothing was done; look at it again", plan.Path)
-	}
-	for i, ops := range plan.transactions {
-		revision, err = c.Commit(ctx, ops...)
+	expected := maps.Clone(plan.seen)
+	for i, unguarded := range plan.transactions {
+		ops := expected.guard(plan.Path, unguarded)
+		revision, err = c.commitWithinQuota(ctx, ops)
 		for i > 0 && waitOutOverload(ctx, err) {
-			revision, err = c.Commit(ctx, ops...)
+			revision, err = c.commitWithinQuota(ctx, ops)
 		}
 		if err != nil {
 			return 0, explainRevert(err, i, len(plan.transactions))
 		}
+		expected.note(ops, revision)
 		if progress := treeOptionsOf(opts).progress; progress != nil {
-			progress(tree.Len())
+			progress(len(plan.seen))
 		}
 	}
+	// A lone transaction stands unless it is known to have missed something. It may have taken away the caller's right to look.
+	err = c.checkResult(ctx, plan, expected, revision, opts)
+	if errors.Is(err, ErrConflict) || err != nil && len(plan.transactions) > 1 { // mutant:H3-result
+		return 0, fmt.Errorf("the revert's writes were all made, the last at revision %d, but it may have left something out, so repeat it: %w", revision, err)
+	}
 	return revision, nil
+}
+
+// checkUnchanged fails if the subtree is no longer as a plan saw it.
+func (c *Client) checkUnchanged(ctx context.Context, plan *Revert, opts []TreeOption) error {
+	changed := pb.Errorf(pb.Code_CONFLICT, "%s has changed since the revert was planned, and nothing was done; look at it again", plan.Path)
+	tree, err := c.readForRevert(ctx, plan.Path, opts)
+	if err != nil {
+		return err
+	}
+	if !maps.Equal(plan.generationsIn(tree), plan.seen) { // mutant:H3-meanwhile
+		return changed
+	}
+	for e, err := range c.eventsAfter(ctx, plan.Path, true, plan.seenAt) { // a ZooKeeper ACL has no generation
+		if err != nil {
+			return err
+		}
+		if changesZooKeeperNode(e) && !e.Old.Ephemeral {
+			return changed
+		}
+	}
+	return nil
+}
+
+// checkResult fails unless the subtree was as expected at the revision of a revert's last transaction. What others did later is no matter.
+func (c *Client) checkResult(ctx context.Context, plan *Revert, expected generations, revision uint64, opts []TreeOption) error {
+	tree, err := c.readForRevert(ctx, plan.Path, opts)
+	if err != nil || maps.Equal(plan.generationsIn(tree), expected) {
+		return err
+	}
+	past, err := newPast(plan.Path, revision, true)
+	if err == nil {
+		err = past.catchUp(ctx, c, treeOptionsOf(opts).progress)
+	}
+	if err != nil {
+		return err
+	}
+	nodes, err := past.subtree(tree)
+	if err != nil {
+		return err
+	}
+	found := generations{}
+	for path, f := range nodes {
+		plan.addGenerations(found, path, f)
+	}
+	if !maps.Equal(found, expected) {
+		return pb.Errorf(pb.Code_CONFLICT, "%s has been changed by another meanwhile", plan.Path)
+	}
+	return nil
+}
+
+// commitWithinQuota waits until the caller's quota of writes allows a transaction.
+func (c *Client) commitWithinQuota(ctx context.Context, ops []Op) (revision uint64, err error) {
+	const pause = 250 * time.Millisecond
+	for {
+		if revision, err = c.Commit(ctx, ops...); !pb.IsOverWriteQuota(err) {
+			return revision, err
+		}
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+			return 0, err
+		}
+	}
 }
 
 // waitOutOverload reports whether a change was refused for overload, and the time has come to make it again.
@@ -149,222 +211,67 @@ func explainRevert(err error, made, all int) error {
 	return err
 }
 
-func revertID(tree Tree, to uint64) string {
-	sum := to
-	for path, n := range tree.nodes {
-		if f, _ := tree.Get(path); whyLeftAlone(path, &f) == "" {
-			h := fnv.New64a()
-			fmt.Fprintln(h, path, n.Generation, f.ACLGeneration)
-			sum += h.Sum64()
-		}
+// generations has those of some nodes, by path.
+type generations map[string]nodeGenerations
+
+type nodeGenerations struct{ contents, acl uint64 }
+
+// generationsIn returns those of the nodes that the revert does not leave alone.
+func (r *Revert) generationsIn(tree Tree) generations {
+	all := generations{}
+	for path := range tree.nodes {
+		r.addGenerations(all, path, tree.find(path))
 	}
-	return fmt.Sprintf("%016x", sum)
+	return all
 }
 
-// whyLeftAlone takes a node that may be nil, and returns "" for an ordinary one.
-func whyLeftAlone(path string, f *File) string {
-	const revisionDigits = 20
-	switch {
-	case f == nil || f.Dir:
-	case f.Ephemeral: // mutant:H3-ephemeral
-		return "an ephemeral file"
-	case len(path) > revisionDigits:
-		end := name.SequentialEnd(path)
-		made, _ := strconv.ParseUint(end[:min(len(end), revisionDigits)], 10, 64)
-		if made == f.Instance || made >= name.FirstTimedRevision || len(end) > revisionDigits { // mutant:H3-sequential
-			return "a sequential file, such as a queue's item"
-		}
+func (r *Revert) addGenerations(to generations, path string, f *File) {
+	if !f.Ephemeral && !isNamedByCell(path, f) && r.imported[path] != f.Instance {
+		to[path] = nodeGenerations{f.Generation, f.ACLGeneration}
 	}
-	return ""
 }
 
-// A revertPlanner makes a Revert.
-type revertPlanner struct {
-	*Revert
-	past *past
-	tree Tree
-
-	// These are as from aclAbove.
-	outerACL    *ACL
-	outerChecks []Op
-
-	paths []string         // of then and of now, in order
-	then  map[string]*File // the nodes that are to be there
-	stays map[string]bool  // the nodes that are left alone, and the directories above them
-
-	bytes, lists int // in the last transaction
+func (g generations) sum() (sum uint64) {
+	for path, n := range g {
+		h := fnv.New64a()
+		fmt.Fprintln(h, path, n.contents, n.acl)
+		sum += h.Sum64()
+	}
+	return sum
 }
 
-func (p *revertPlanner) now(path string) *File {
-	if f, ok := p.tree.Get(path); ok {
-		return &f
-	}
-	return nil
-}
-
-// compare finds what is to be at each path.
-func (p *revertPlanner) compare() error {
-	if p.past.isTrimmed && !p.isOneFile() { // mutant:H1-revert-trimmed
-		return p.past.dropped(p.Path)
-	}
-	p.paths = slices.AppendSeq(slices.Collect(maps.Keys(p.tree.nodes)), maps.Keys(p.past.nodes))
-	slices.Sort(p.paths)
-	p.paths = slices.Compact(p.paths)
-	p.then, p.stays = map[string]*File{}, map[string]bool{}
-	for _, path := range p.paths {
-		now := p.now(path)
-		then, err := p.past.resolve(path, now)
-		if err != nil {
-			return err
-		}
-		if why := whyLeftAlone(path, now); why != "" {
-			if then != nil && whyLeftAlone(path, then) == "" {
-				return pb.Errorf(pb.Code_CONFLICT, "%s cannot be brought back, since %s has taken its place", path, why)
+// guard returns a transaction in which the first operation on each path within a root fails unless that is at these generations.
+func (g generations) guard(root string, ops []Op) []Op {
+	guarded := slices.Clone(ops)
+	for i, op := range ops {
+		path := op.op.Path
+		if name.IsWithin(path, root) && !touches(ops[:i], path) {
+			guarded[i].op = &pb.Op{
+				Kind: op.op.Kind, Path: path, Contents: op.op.Contents, Parents: op.op.Parents, Acl: op.op.Acl,
+				IfGeneration: new(g[path].contents), IfAclGeneration: pb.GuardUnlessZero(g[path].acl),
 			}
-			if then == nil || then.Generation != now.Generation {
-				p.Steps = append(p.Steps, RevertStep{Path: path, Detail: why})
-			}
-			for above := path; !p.stays[above] && above != name.Root; above, _ = name.Split(above) {
-				p.stays[above] = true
-			}
-		} else if why := whyLeftAlone(path, then); why != "" {
-			p.Steps = append(p.Steps, RevertStep{Path: path, Detail: why})
-		} else if then != nil {
-			p.then[path] = then
 		}
 	}
-	return nil
+	return guarded
 }
 
-// isOneFile reports whether the root is known to have been a file, so that nothing can have been below it.
-func (p *revertPlanner) isOneFile() bool {
-	then, _ := p.past.resolve(p.Path, p.now(p.Path))
-	return then != nil && !then.Dir && p.tree.Len() <= 1
-}
-
-func (p *revertPlanner) plan() error {
-	for _, path := range slices.Backward(p.paths) {
-		now, then := p.now(path), p.then[path]
-		switch {
-		case now == nil, then != nil && then.Dir == now.Dir:
-		case !p.stays[path]:
-			p.add([]RevertStep{{Kind: RecordDelete, Path: path}}, OpDelete(path, unchanged(now)...))
-		case then != nil:
-			return pb.Errorf(pb.Code_CONFLICT, "%s was a file, and is now a directory with ephemeral or sequential files", path)
-		case now.Dir:
-			p.Steps = append(p.Steps, RevertStep{Path: path, Detail: "a directory with files that stay"})
-		}
-	}
-	for _, path := range p.paths {
-		if then := p.then[path]; then != nil {
-			p.restore(path, then)
-		}
-	}
-	for _, step := range p.Steps {
-		if step.Kind != "" && p.isZooKeepers(step.Path) {
-			return pb.Errorf(pb.Code_INVALID, "%s differs, and only ZooKeeper's clients may change it; revert a path that is not above it, or use 'bastion get --at'", step.Path)
-		}
-	}
-	p.guardTheRest()
-	return nil
-}
-
-func (p *revertPlanner) isZooKeepers(path string) bool {
-	for ; path != name.Root; path, _ = name.Split(path) {
-		if p.past.zookeeper[path] {
-			return true
-		}
-	}
-	return false
-}
-
-func unchanged(f *File) []WriteOption {
-	return []WriteOption{IfGeneration(f.Generation), IfACLGeneration(f.ACLGeneration)}
-}
-
-// restore plans one node. One that is made again gets its ACL in the same transaction, so that it is never open to others.
-func (p *revertPlanner) restore(path string, then *File) {
-	var steps []RevertStep
-	var ops []Op
-	var aclGuards []WriteOption
-	now, acl := p.now(path), p.outerACL
-	put := RevertStep{RecordPut, path, fmt.Sprintf("%d bytes, from generation %d", then.Size, then.Generation)}
-	if now != nil && now.Dir == then.Dir {
-		acl, aclGuards = &now.ACL, unchanged(now)
-		if now.Checksum != then.Checksum || now.Size != then.Size {
-			steps, ops = append(steps, put), append(ops, OpWrite(path, then.Bytes(), unchanged(now)...))
-			aclGuards = nil
-		}
-	} else {
-		var opts []WriteOption
-		if dir, _ := name.Split(path); path != p.Path && p.then[dir] != nil {
-			acl = &p.then[dir].ACL
-		} else if path == p.Path {
-			opts = []WriteOption{Parents(), IfGeneration(0)}
-			ops = append(ops, p.outerChecks...) // mutant:H3-inherited
-		}
-		if path == ListDir { // it inherits none
-			acl = &ACL{}
-		}
-		if then.Dir {
-			steps, ops = append(steps, RevertStep{Kind: RecordMkdir, Path: path}), append(ops, OpMkdir(path, opts...))
-		} else {
-			steps, ops = append(steps, put), append(ops, OpCreate(path, then.Bytes(), opts...))
-		}
-	}
-	if acl == nil || *acl != then.ACL { // mutant:H3-acl
-		detail := fmt.Sprintf("read '%s', write '%s', change '%s'", then.ACL.Read, then.ACL.Write, then.ACL.Change)
-		steps, ops = append(steps, RevertStep{RecordSetACL, path, detail}), append(ops, OpSetACL(path, then.ACL, aclGuards...))
-	}
-	if len(ops) > 0 {
-		p.add(steps, ops...)
-	}
-}
-
-// add puts the operations on one path in the last transaction, or in another if they do not fit.
-func (p *revertPlanner) add(steps []RevertStep, ops ...Op) {
-	p.Steps = append(p.Steps, steps...)
-	lists := 0
-	if name.IsWithin(steps[0].Path, ListDir) {
-		lists = 1
-	}
-	if !p.fits(ops) || p.lists+lists > pb.MaxListWrites {
-		p.transactions = append(p.transactions, nil)
-		p.bytes, p.lists = 0, 0
-	}
-	last := &p.transactions[len(p.transactions)-1]
-	*last = append(*last, ops...)
-	p.bytes += bytesOf(ops)
-	p.lists += lists
-}
-
-func (p *revertPlanner) fits(ops []Op) bool {
-	const requestOverhead = 64
-	n := len(p.transactions)
-	return n > 0 && len(p.transactions[n-1])+len(ops) <= pb.MaxOps && p.bytes+bytesOf(ops) <= pb.MaxRequest-requestOverhead
-}
-
-func bytesOf(ops []Op) (bytes int) {
-	const opOverhead = 4
+// note takes a transaction that has been made at a revision.
+func (g generations) note(ops []Op, revision uint64) {
 	for _, op := range ops {
-		bytes += op.op.SizeVT() + opOverhead
-	}
-	return bytes
-}
-
-// guardTheRest has a lone transaction check the files that it leaves as they are, if there is room for that.
-func (p *revertPlanner) guardTheRest() {
-	if len(p.transactions) != 1 || len(p.then) > pb.MaxOps {
-		return
-	}
-	var checks []Op
-	for path := range p.then {
-		isChanged := slices.ContainsFunc(p.transactions[0], func(op Op) bool { return op.op.Path == path })
-		if now := p.now(path); now != nil && !isChanged && pb.CheckPath(path) == nil {
-			checks = append(checks, OpCheck(path, unchanged(now)...))
+		switch path := op.op.Path; op.op.Kind {
+		case pb.Op_DELETE:
+			delete(g, path)
+		case pb.Op_CREATE, pb.Op_MKDIR:
+			g[path] = nodeGenerations{revision, revision}
+		case pb.Op_WRITE:
+			g[path] = nodeGenerations{revision, g[path].acl}
+		case pb.Op_SET_ACL:
+			g[path] = nodeGenerations{g[path].contents, revision}
+		default:
 		}
 	}
-	if p.fits(checks) {
-		p.transactions[0] = append(checks, p.transactions[0]...)
-	}
+}
+
+func touches(ops []Op, path string) bool {
+	return slices.ContainsFunc(ops, func(op Op) bool { return op.op.Path == path })
 }

@@ -13,6 +13,9 @@ const HistoryCallTime = 2 * time.Second
 // ZooKeeperDetail is the detail of an event that makes a ZooKeeper node.
 const ZooKeeperDetail = "a ZooKeeper node"
 
+// ZooKeeperACLDetail is that of a SET_ACL which changes a node's ZooKeeper ACL.
+const ZooKeeperACLDetail = "its ZooKeeper ACL"
+
 // MaxListWrites is how many ACL lists one Txn may write or delete.
 const MaxListWrites = 16
 

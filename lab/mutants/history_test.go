@@ -3,11 +3,13 @@ package mutants
 func init() { table = append(table, undoMutants...) }
 
 var (
-	undoRights  = catcher{"history", "TestToReadTakesTheRightBothThenAndNow"}
-	undoPurge   = catcher{"history", "TestAPurgeHoldsAtAReplicaThatWasDown"}
-	undoTrimmed = catcher{"history", "TestNothingIsGuessedAcrossWhatWasTrimmed"}
-	undoFlood   = catcher{"history", "TestAFloodThatTheDiskCannotTakeCostsAQuietSubtreeNothing"}
-	undoQueue   = catcher{"history", "TestARevertBringsBackNoEphemeralFileOrQueueItemAndRemovesNone"}
+	undoRights    = catcher{"history", "TestToReadTakesTheRightBothThenAndNow"}
+	undoPurge     = catcher{"history", "TestAPurgeHoldsAtAReplicaThatWasDown"}
+	undoTrimmed   = catcher{"history", "TestNothingIsGuessedAcrossWhatWasTrimmed"}
+	undoFlood     = catcher{"history", "TestAFloodThatTheDiskCannotTakeCostsAQuietSubtreeNothing"}
+	undoQueue     = catcher{"history", "TestARevertBringsBackNoEphemeralFileOrQueueItemAndRemovesNone"}
+	undoMeanwhile = catcher{"history", "TestARevertFailsAndOpensNothingIfAnotherActsBetweenItsTransactions"}
+	undoModel     = catcher{"history", "TestARevertLeavesThePastStateOrChangesNothingAndOpensNothingOnTheWay"}
 )
 
 var undoMutants = []mutant{
@@ -41,6 +43,14 @@ var undoMutants = []mutant{
 
 	{"H3", "a revert overlooks a change since its plan", catcher{"history", "TestARevertIsOneNewWriteThatIsPreviewedAndFailsIfTheFilesChange"}, never("H3-meanwhile")},
 	{"H3", "it brings back an ephemeral file", undoQueue, edit("H3-ephemeral", "f.Ephemeral", "false")},
-	{"H3", "it brings back a queue's item", undoQueue, edit("H3-sequential", "made == f.Instance || made >= name.FirstTimedRevision", "made == 1")},
-	{"H3", "it leaves a file with its directory's ACL", catcher{"history", "TestEveryRevisionCanBeReadAndRevertedTo"}, edit("H3-acl", " || *acl != then.ACL", "")},
+	{"H3", "it brings back a queue's item", undoQueue, edit("H3-sequential", "isNamedByCell(path, f)", "f.Instance == 1")},
+	{"H3", "it goes by the look of a name", catcher{"history", "TestARevertKnowsASequentialFileByHowItWasMade"}, edit("H3-written-here", "e.Revision == instance", "e.Revision == 0")},
+	{"H3", "it overlooks a ZooKeeper ACL", catcher{"history", "TestARevertRefusesWhateverZooKeepersClientsHaveChanged"}, never("H3-zookeeper")},
+	{"H3", "a file inherits from a directory that has just been opened", undoMeanwhile, skip("H3-directory")},
+	{"H3", "it overlooks a file that is made while it runs", undoMeanwhile, never("H3-result")},
+	{"H3", "a list keeps its new members while old contents come back", undoModel, never("H3-lists")},
+	{"H3", "it begins though the caller cannot finish", undoModel, never("H3-rights")},
+	{"H3", "it shuts its caller out", catcher{"history", "TestARevertKeepsItsCallersRightsUntilTheEnd"}, never("H3-lock-out")},
+	{"H3", "it takes room before it makes room", catcher{"history", "TestARevertMakesRoomInAQuotaFirst"}, edit("H3-room", "then.Size <", "1<<30+then.Size <")},
+	{"H3", "it leaves a file with its directory's ACL", catcher{"history", "TestEveryRevisionCanBeReadAndRevertedTo"}, edit("H3-acl", " || acl != inherited", "")},
 }

@@ -181,7 +181,7 @@ func (l *eventLog) noteChange(op pb.HistoryEvent_Op, d *draft, path string, old,
 	case op == pb.HistoryEvent_PUT:
 		e.Size = uint32(n.size())
 	case op == pb.HistoryEvent_SET_ACL && old != nil && n.zkACL() != old.zkACL():
-		e.Detail = "its ZooKeeper ACL"
+		e.Detail = pb.ZooKeeperACLDetail
 	case op == pb.HistoryEvent_SET_ACL:
 		e.Detail = fmt.Sprintf("read '%s', write '%s', change '%s'", n.acl.GetRead(), n.acl.GetWrite(), n.acl.GetChange())
 	case l.isExpiring:

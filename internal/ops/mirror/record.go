@@ -50,7 +50,7 @@ type Record struct {
 }
 
 // RecordPath returns the path of a copy's record. It is outside the copy, which so has only what the source has.
-func RecordPath(root string) string { return root + "~mirror" }
+func RecordPath(root string) string { return name.MirrorRecord(root) }
 
 func checkRoot(root string) error {
 	if err := pb.CheckPath(root); err != nil {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -113,7 +112,7 @@ func Commit(ctx context.Context, c *bastion.Client, txn *pb.Txn) (revision uint6
 func WithinQuota(ctx context.Context, write func() (uint64, error)) (uint64, error) {
 	for {
 		result, err := write()
-		if !errors.Is(err, bastion.ErrLimit) || !strings.Contains(err.Error(), " writes a second; ") { // every limit has the one code
+		if !pb.IsOverWriteQuota(err) {
 			return result, err
 		}
 		select {

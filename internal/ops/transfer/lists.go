@@ -1,8 +1,6 @@
 package transfer
 
 import (
-	"maps"
-	"slices"
 	"strings"
 
 	"github.com/tallowmere/bastion"
@@ -14,20 +12,14 @@ import (
 func (p *planner) narrowed(lists []line) (narrowed []line) {
 	for _, l := range lists {
 		old, _ := p.Tree.Get(l.Path)
-		kept, wanted := linesOf(old.Data), linesOf(l.contents())
-		before := len(kept)
-		admittedAll := kept[bastion.Everyone]
-		maps.DeleteFunc(kept, func(line string, _ bool) bool { return !wanted[line] })
-		if len(kept) == before || wanted[bastion.Everyone] {
+		kept, dropsAny := pb.NarrowList(old.Data, l.contents())
+		if !dropsAny {
 			continue
-		}
-		if admittedAll {
-			kept = wanted
 		}
 		if p.dropsImporter(l) {
 			kept[p.tenant.Principal] = true
 		}
-		l.Value = new(strings.Join(slices.Sorted(maps.Keys(kept)), "\n"))
+		l.Value = new(kept.String())
 		narrowed = append(narrowed, l)
 	}
 	return narrowed
@@ -35,12 +27,8 @@ func (p *planner) narrowed(lists []line) (narrowed []line) {
 
 // dropsImporter reports whether a list admits a tenant who is importing a version that does not.
 func (p *planner) dropsImporter(l line) bool {
-	admits := func(list string) bool {
-		lines := linesOf(list)
-		return lines[p.tenant.Principal] || lines[bastion.Everyone]
-	}
 	old, _ := p.Tree.Get(l.Path)
-	return p.tenant != nil && admits(old.Data) && !admits(l.contents())
+	return p.tenant != nil && pb.LinesOf(old.Data).Admits(p.tenant.Principal) && !pb.LinesOf(l.contents()).Admits(p.tenant.Principal)
 }
 
 // putLists gives their final contents to the lists that drop the importer, or to the others.
@@ -55,14 +43,6 @@ func (p *planner) putLists(lists []line, drops bool) error {
 		p.hasLeft[strings.TrimPrefix(l.Path, bastion.ListDir+"/")] = drops
 	}
 	return nil
-}
-
-func linesOf(list string) map[string]bool {
-	lines := map[string]bool{}
-	for line := range strings.Lines(list) {
-		lines[strings.TrimSpace(line)] = true
-	}
-	return lines
 }
 
 // checkList has the cell judge a list's length, which it does before it takes any step.

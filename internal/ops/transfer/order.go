@@ -13,7 +13,7 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-const revisionDigits = 20
+const revisionDigits = name.RevisionDigits
 
 func inName(revision uint64) string { return fmt.Sprintf("%0*d", revisionDigits, revision) }
 
@@ -22,7 +22,7 @@ func sequentialFrom(tree bastion.Tree) uint64 {
 	var from, lowest uint64 = name.FirstTimedRevision, name.FirstTimedRevision
 	for path, f := range tree.All() {
 		end := name.SequentialEnd(path)
-		if f.Dir || end == "" || wasRenamed(end) {
+		if f.Dir || end == "" || name.WasRenamed(end) {
 			continue
 		}
 		number, _ := strconv.ParseUint(end[:revisionDigits], 10, 64) // the highest, if it is too high
@@ -36,8 +36,6 @@ func sequentialFrom(tree bastion.Tree) uint64 {
 	}
 	return from
 }
-
-func wasRenamed(end string) bool { return strings.HasPrefix(end, inName(0)+"-") }
 
 // Sequences returns how many sequential files the export has, by their paths up to the number.
 func (e *Export) Sequences() map[string]int {
@@ -56,7 +54,7 @@ func (e *Export) sequentialEnd(l line) string {
 	if l.Dir || end == "" || end[:revisionDigits] > inName(e.revision) {
 		return ""
 	}
-	if end[:revisionDigits] < inName(e.sequentialFrom) && !wasRenamed(end) {
+	if end[:revisionDigits] < inName(e.sequentialFrom) && !name.WasRenamed(end) {
 		return ""
 	}
 	return end

@@ -70,7 +70,9 @@ func (e *Export) Plan(to *Destination, o Options) ([]*Batch, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(nodes) <= pb.MaxOps { // one transaction is all or nothing as it is, and feeds can give it
+	// One transaction is all or nothing as it is, and feeds can give it. But the
+	// history shows it as plain writes, and a revert would take its sequential files for ordinary ones.
+	if len(nodes) <= pb.MaxOps && !slices.ContainsFunc(nodes, func(l line) bool { return l.isItem }) {
 		if batches, err := p.plan(nodes, lists, nil); err != nil || len(batches) <= 1 {
 			return batches, err
 		}

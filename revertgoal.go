@@ -1,0 +1,176 @@
+package bastion
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strconv"
+
+	"github.com/tallowmere/bastion/internal/name"
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// A revertGoal says what is to be at each path of a subtree.
+type revertGoal struct {
+	root  string
+	now   Tree
+	paths []string         // of then and of now, in order
+	then  map[string]*File // the nodes that are to be there
+	stays map[string]bool  // the nodes that are left alone, and the directories above them
+	skips []RevertStep
+
+	imported map[string]uint64 // as in a Revert
+	origins  map[uint64]string // what whyImported has said of the files that each revision made
+	progress func(nodes int)   // may be nil
+}
+
+func newRevertGoal(ctx context.Context, c *Client, p *past, now Tree, progress func(nodes int)) (*revertGoal, error) {
+	then, err := p.subtree(now)
+	if err != nil {
+		return nil, err
+	}
+	g := &revertGoal{
+		root: p.query.Path, now: now, then: then, progress: progress,
+		stays: map[string]bool{}, imported: map[string]uint64{}, origins: map[uint64]string{},
+	}
+	g.paths = slices.AppendSeq(slices.Collect(maps.Keys(now.nodes)), maps.Keys(then))
+	slices.Sort(g.paths)
+	g.paths = slices.Compact(g.paths)
+	for _, path := range g.paths {
+		if differsInZooKeeper(p, path, then[path], now.find(path)) {
+			return nil, pb.Errorf(pb.Code_INVALID, "%s has changed, and only ZooKeeper's clients may change it back; revert a path that is not above it, or use 'bastion get --at'", path)
+		}
+		if err := g.leaveAloneIfNeeded(ctx, c, path); err != nil {
+			return nil, err
+		}
+	}
+	return g, nil
+}
+
+// differsInZooKeeper reports whether a path has, or had, a lasting ZooKeeper node that is not as it was. Either node may be nil.
+func differsInZooKeeper(p *past, path string, then, now *File) bool {
+	isLasting := func(f *File) bool { return f != nil && !f.Ephemeral }
+	if isLasting(then) && p.nodes[path] != nil && p.nodes[path].isChangedZooKeeperNode { // mutant:H3-zookeeper
+		return true
+	}
+	if !isLasting(then) && !isLasting(now) || isSameNode(then, now) {
+		return false
+	}
+	for ; path != name.Root; path, _ = name.Split(path) {
+		if p.zookeeper[path] {
+			return true
+		}
+	}
+	return false
+}
+
+func isSameNode(then, now *File) bool {
+	return then != nil && now != nil && then.Generation == now.Generation && then.ACL == now.ACL
+}
+
+// leaveAloneIfNeeded takes a path out of the goal if its node, of then or of now, is ephemeral or sequential.
+func (g *revertGoal) leaveAloneIfNeeded(ctx context.Context, c *Client, path string) error {
+	then, now := g.then[path], g.now.find(path)
+	whyThen, err := g.whyLeftAlone(ctx, c, path, then)
+	if err != nil {
+		return err
+	}
+	whyNow, err := g.whyLeftAlone(ctx, c, path, now)
+	switch {
+	case err != nil:
+		return err
+	case whyNow != "" && then != nil && whyThen == "":
+		return pb.Errorf(pb.Code_CONFLICT, "%s cannot be brought back, since %s has taken its place", path, whyNow)
+	case whyNow != "":
+		if !isSameNode(then, now) {
+			g.skips = append(g.skips, RevertStep{Path: path, Detail: whyNow})
+		}
+		if !now.Ephemeral && !isNamedByCell(path, now) {
+			g.imported[path] = now.Instance
+		}
+		for above := path; !g.stays[above] && above != name.Root; above, _ = name.Split(above) {
+			g.stays[above] = true
+		}
+		delete(g.then, path)
+	case whyThen != "":
+		g.skips = append(g.skips, RevertStep{Path: path, Detail: whyThen})
+		delete(g.then, path)
+	}
+	return nil
+}
+
+// whyLeftAlone takes a node that may be nil, and returns "" for an ordinary one.
+func (g *revertGoal) whyLeftAlone(ctx context.Context, c *Client, path string, f *File) (why string, err error) {
+	switch {
+	case f == nil || f.Dir:
+		return "", nil
+	case f.Ephemeral: // mutant:H3-ephemeral
+		return "an ephemeral file", nil
+	case isNamedByCell(path, f): // mutant:H3-sequential
+		return "a sequential file, such as a queue's item", nil
+	case !g.couldBeImportedSequential(path):
+		return "", nil
+	}
+	why, isKnown := g.origins[f.Instance]
+	if !isKnown {
+		why, err = c.whyImported(ctx, path, f.Instance)
+		g.origins[f.Instance] = why
+		if g.progress != nil {
+			g.progress(len(g.paths))
+		}
+	}
+	return why, err
+}
+
+// numberInName returns the revision with which a sequential name would end, and false if the path has none.
+func numberInName(path string) (uint64, bool) {
+	if len(path) <= name.RevisionDigits {
+		return 0, false
+	}
+	end := name.SequentialEnd(path)
+	number, err := strconv.ParseUint(end[:min(len(end), name.RevisionDigits)], 10, 64)
+	return number, err == nil
+}
+
+// isNamedByCell reports whether a file was made as a sequential one: its name has the very revision that made it.
+func isNamedByCell(path string, f *File) bool {
+	number, ok := numberInName(path)
+	return ok && !f.Dir && number == f.Instance
+}
+
+// couldBeImportedSequential reports whether an import or a promotion would have let a sequential file have a path.
+func (g *revertGoal) couldBeImportedSequential(path string) bool {
+	number, ok := numberInName(path)
+	return ok && (name.WasRenamed(name.SequentialEnd(path)) || number >= name.FirstTimedRevision && number <= g.now.Revision)
+}
+
+// whyImported returns "" if a file is known to have been made here, under a name that its writer chose.
+func (c *Client) whyImported(ctx context.Context, path string, instance uint64) (string, error) {
+	for root := path; root != name.Root; root, _ = name.Split(root) {
+		if pb.CheckPath(name.MirrorRecord(root)) != nil {
+			continue
+		}
+		record, err := c.fetchNode(ctx, name.MirrorRecord(root))
+		switch {
+		case err != nil && !errors.Is(err, ErrPermission): // the record of a copy is as readable as the copy
+			return "", err
+		case record != nil && record.Instance <= instance && instance <= record.Generation:
+			return "a sequential file that a mirror has copied", nil
+		}
+	}
+	for e, err := range c.eventsAfter(ctx, path, false, instance-1) {
+		switch {
+		case err != nil:
+			return "", err
+		case e.Op == pb.HistoryEvent_PUT && e.Revision == instance: // mutant:H3-written-here
+			return "", nil
+		case e.Op == pb.HistoryEvent_IMPORT:
+			return "a sequential file that has been imported", nil
+		}
+		if e.Revision > instance {
+			break
+		}
+	}
+	return "perhaps a sequential file that has been imported: the history does not show how it was made", nil
+}
