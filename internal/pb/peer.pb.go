@@ -1722,7 +1722,9 @@ type PeerStamp struct {
 	// On a cell's first stamp: an earlier release may have written its disks so far.
 	Undated bool `protobuf:"varint,4,opt,name=undated,proto3" json:"undated,omitempty"`
 	// In a cell that has declared its bad disks: the next change is to fewer voters.
-	Shrinking     bool `protobuf:"varint,5,opt,name=shrinking,proto3" json:"shrinking,omitempty"`
+	Shrinking bool `protobuf:"varint,5,opt,name=shrinking,proto3" json:"shrinking,omitempty"`
+	// In a cell that allows for no bad disks: it has reached cell version 9. See consensus/sole.go.
+	Guarded       bool `protobuf:"varint,6,opt,name=guarded,proto3" json:"guarded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1792,6 +1794,13 @@ func (x *PeerStamp) GetShrinking() bool {
 	return false
 }
 
+func (x *PeerStamp) GetGuarded() bool {
+	if x != nil {
+		return x.Guarded
+	}
+	return false
+}
+
 // A PeerHistory is what follows from a log's stamps.
 type PeerHistory struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1800,6 +1809,7 @@ type PeerHistory struct {
 	Joining       []uint64               `protobuf:"fixed64,3,rep,packed,name=joining,proto3" json:"joining,omitempty"`              // of the last, unless the voters have changed since
 	Pasts         []*PeerPast            `protobuf:"bytes,4,rep,name=pasts,proto3" json:"pasts,omitempty"`
 	Shrinking     bool                   `protobuf:"varint,5,opt,name=shrinking,proto3" json:"shrinking,omitempty"` // as joining
+	Guarded       bool                   `protobuf:"varint,6,opt,name=guarded,proto3" json:"guarded,omitempty"`     // a stamp has said so, or the cell was founded so
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1865,6 +1875,13 @@ func (x *PeerHistory) GetPasts() []*PeerPast {
 func (x *PeerHistory) GetShrinking() bool {
 	if x != nil {
 		return x.Shrinking
+	}
+	return false
+}
+
+func (x *PeerHistory) GetGuarded() bool {
+	if x != nil {
+		return x.Guarded
 	}
 	return false
 }
@@ -2315,21 +2332,23 @@ const file_peer_proto_rawDesc = "" +
 	"\tPeerLease\x12\x14\n" +
 	"\x05nanos\x18\x01 \x01(\x03R\x05nanos\x12\x1a\n" +
 	"\breleased\x18\x02 \x01(\bR\breleased\x12\x12\n" +
-	"\x04note\x18\x03 \x01(\fR\x04noteJ\x04\b\x0f\x10\x10\"\xa7\x01\n" +
+	"\x04note\x18\x03 \x01(\fR\x04noteJ\x04\b\x0f\x10\x10\"\xc1\x01\n" +
 	"\tPeerStamp\x12\x1d\n" +
 	"\n" +
 	"unix_nanos\x18\x01 \x01(\x03R\tunixNanos\x12#\n" +
 	"\relapsed_nanos\x18\x02 \x01(\x03R\felapsedNanos\x12\x18\n" +
 	"\ajoining\x18\x03 \x03(\x06R\ajoining\x12\x18\n" +
 	"\aundated\x18\x04 \x01(\bR\aundated\x12\x1c\n" +
-	"\tshrinking\x18\x05 \x01(\bR\tshrinkingJ\x04\b\x0f\x10\x10\"\xa6\x01\n" +
+	"\tshrinking\x18\x05 \x01(\bR\tshrinking\x12\x18\n" +
+	"\aguarded\x18\x06 \x01(\bR\aguardedJ\x04\b\x0f\x10\x10\"\xc0\x01\n" +
 	"\vPeerHistory\x12\x14\n" +
 	"\x05begun\x18\x01 \x01(\bR\x05begun\x12\x1d\n" +
 	"\n" +
 	"unix_nanos\x18\x02 \x01(\x03R\tunixNanos\x12\x18\n" +
 	"\ajoining\x18\x03 \x03(\x06R\ajoining\x12*\n" +
 	"\x05pasts\x18\x04 \x03(\v2\x14.bastion.v1.PeerPastR\x05pasts\x12\x1c\n" +
-	"\tshrinking\x18\x05 \x01(\bR\tshrinking\"U\n" +
+	"\tshrinking\x18\x05 \x01(\bR\tshrinking\x12\x18\n" +
+	"\aguarded\x18\x06 \x01(\bR\aguarded\"U\n" +
 	"\bPeerPast\x12\x16\n" +
 	"\x06voters\x18\x01 \x03(\x06R\x06voters\x12\x1d\n" +
 	"\n" +

@@ -1491,6 +1491,16 @@ func (m *PeerStamp) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Guarded {
+		i--
+		if m.Guarded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Shrinking {
 		i--
 		if m.Shrinking {
@@ -1562,6 +1572,16 @@ func (m *PeerHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Guarded {
+		i--
+		if m.Guarded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.Shrinking {
 		i--
@@ -2401,6 +2421,9 @@ func (m *PeerStamp) SizeVT() (n int) {
 	if m.Shrinking {
 		n += 2
 	}
+	if m.Guarded {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2427,6 +2450,9 @@ func (m *PeerHistory) SizeVT() (n int) {
 		}
 	}
 	if m.Shrinking {
+		n += 2
+	}
+	if m.Guarded {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5971,6 +5997,26 @@ func (m *PeerStamp) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Shrinking = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Guarded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Guarded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6167,6 +6213,26 @@ func (m *PeerHistory) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Shrinking = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Guarded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Guarded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

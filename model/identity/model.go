@@ -34,6 +34,7 @@ type bounds struct {
 	copies, writes             bool
 	onlyExpiredAdmits          bool
 	declared, wideWord         bool // see silence.go
+	soleExpires                bool // see overlap.go
 	maxDrops                   int  // see refill.go
 	lostDrops                  bool
 	pollsEarly                 bool // see learn.go

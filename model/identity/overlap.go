@@ -7,6 +7,8 @@ package main
 //     that quorum must also hear the learners who are to become voters. No suspended voter returns between the two.
 //  3. Overlap. The change is proposed only when the announcement is committed, and when every set of unsuspended
 //     voters of the last week includes at least half of the new voters, all of whom hold the announcement.
+//  4. Sole voters. Such a log does not expire, so its past is never forgotten. With -soleexpires, both are as any other.
+//     In internal/core/consensus that is sole.go, which also asks for the word at a growth that this lets through.
 //
 // Time is one step: a week has passed since some committed entry, the horizon. Every log that lacks it has then expired.
 
@@ -131,6 +133,9 @@ func (m *model) recentVoters(s *state, log entrySet) (sets []past) {
 			expired = expired && m.weakened == unstampedPastExpires || !m.isOnRecord(s, log, prefix)
 		}
 		voters := m.votersAfter(s, prefix)
+		if voters.count() == 1 && m.isStamped(s, prefix) && !m.soleExpires && m.weakened != solePastExpires {
+			expired = false
+		}
 		p := past{voters, voters.count()}
 		if m.weakened != suspendedOverlap {
 			p.voters &^= m.suspendedIn(s, prefix, prefix)

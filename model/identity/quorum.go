@@ -90,7 +90,7 @@ func (m *model) quorum(c configuration, t tally) bool {
 func (m *model) quorumOf(voters memberSet, c configuration, t tally) bool {
 	majority := voters.count()/2 + 1
 	missing := ((voters | c.joining) &^ t.answered &^ c.excused).count()
-	expired := c.expired && voters.count() > 1 && (m.weakened != oneSureVoterWillDo || voters&t.sure == 0)
+	expired := c.expired && (voters.count() > 1 || m.soleExpires) && (m.weakened != oneSureVoterWillDo || voters&t.sure == 0)
 	heardAll := missing == 0 || missing == 1 && c.mayMissOne
 	heardEnough := heardAll || m.declared && m.hearsEnough(voters, c, t)
 	if (voters&t.sure).count() >= majority || heardAll && (voters&t.current).count() >= majority {

@@ -95,7 +95,11 @@ func (l *raftLog) isUnpromoted(request *pb.PeerMessage) bool {
 // pastsToOverlap returns the sets of voters that a change would leave behind, the present one included.
 func (ld *leader) pastsToOverlap() []past {
 	e := &ld.log.electorate
-	return append(slices.Clone(e.history.pasts), e.declared.pastOf(e.active, e.size()))
+	pasts := slices.Clone(e.history.pasts)
+	if e.history.isUnguarded(e.declared) {
+		pasts = ld.log.position.withSoleVoters(pasts)
+	}
+	return append(pasts, e.declared.pastOf(e.active, e.size()))
 }
 
 // canOverlap reports whether enough of some members are in p, and not suspended. To wait for a suspended
@@ -112,6 +116,9 @@ func (ld *leader) checkOverlap(now clock.Instant, members membership, images Ima
 	}
 	if !ld.log.position.history.begun {
 		return ErrBusy
+	}
+	if err := ld.checkGrowthFromOne(members, images); err != nil {
+		return err
 	}
 	apart := slices.DeleteFunc(ld.pastsToOverlap(), func(p past) bool { return ld.canOverlap(p, members) })
 	if len(apart) > 0 && images != ImagesDestroyed { // mutant:history-checkOverlap
@@ -139,6 +146,8 @@ func (ld *leader) missingFromOverlap(members membership, isReady func(Member) bo
 	return ""
 }
 
+const everyMembersDisk = "any member's disk, former or present, that has been made so far"
+
 // overlapError says why some members are too far from some pasts, and what the operator can do.
 func overlapError(apart []past, members membership, d declaration) error {
 	whose := "the disks of former members, and of any that leave now"
@@ -146,7 +155,7 @@ func overlapError(apart []past, members membership, d declaration) error {
 	waitHelps := true
 	for _, p := range apart {
 		if p.electsWithoutFormers(members, d) {
-			whose = "any member's disk, former or present, that has been made so far"
+			whose = everyMembersDisk
 		}
 		wait = max(wait, p.left)
 		waitHelps = waitHelps && p.left != 0

@@ -40,6 +40,9 @@ type FoundOptions struct {
 	// Date is the time of day, from which this disk expires. It must be zero if an earlier release could run the cell.
 	Date time.Time
 
+	// GuardsSoleVoters means that the cell begins at version 9 or later: see sole.go.
+	GuardsSoleVoters bool
+
 	// RequireProof means that the cell never starts without a majority that is proven or vouched for. All founders must share it.
 	//
 	// Former members' disks can then do no harm even if wall clocks are wrong, and no change of members needs the
@@ -100,6 +103,7 @@ func (o FoundOptions) Found(members []Member, self string, nonce, contents uint6
 	at := Position{Index: 1, Term: 1, founding: f, members: sorted}
 	if !o.Date.IsZero() {
 		at.history.stamp = o.Date.UnixNano()
+		at.history.guarded = o.GuardsSoleVoters && declared.allowsNoBadDisks()
 	}
 	return at.sealed(Position{}), nil
 }

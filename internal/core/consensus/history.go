@@ -21,7 +21,7 @@ import (
 //     A log that ends between the two needs the answers of the voters to come as well. Only a master that has
 //     committed in its term may withdraw an announcement, since until then the change may yet commit.
 //
-// model/identity checks them. unstamped.go has the rules for logs from before cell version 4.
+// model/identity checks them. sole.go has the rules for a sole voter, and unstamped.go those for logs from before cell version 4.
 
 // A history is what a log records for those rules. It is never changed in place.
 type history struct {
@@ -31,6 +31,7 @@ type history struct {
 	stamp     int64
 	joining   []uint64 // the learners that a standing announcement names
 	shrinking bool     // that announcement is of fewer voters: see baddisks.go
+	guarded   bool     // see sole.go; false unless the cell allows for no bad disks
 	pasts     []past
 }
 
@@ -103,6 +104,9 @@ func (p Position) historyAfter(next Position) history {
 	if !slices.Equal(p.members.voterIDs(), next.members.voterIDs()) {
 		// A change that some past does not overlap was made on the operator's word that this past's images are gone.
 		h.pasts = slices.DeleteFunc(slices.Clone(h.pasts), func(old past) bool { return !old.overlaps(next.members, p.founding.declared) })
+		if h.guarded && p.members.voters() == 1 { // the word was about every image
+			h.pasts = nil
+		}
 		h.joining, h.shrinking = nil, false
 	}
 	return h
@@ -114,7 +118,7 @@ func (p Position) historyAfterStamp(encoded []byte) (history, error) {
 	if err := s.UnmarshalVT(encoded); err != nil {
 		return history{}, err
 	}
-	h := history{begun: true, stamp: s.UnixNanos, joining: s.Joining, shrinking: s.Shrinking}
+	h := history{begun: true, stamp: s.UnixNanos, joining: s.Joining, shrinking: s.Shrinking, guarded: p.history.guarded || s.Guarded}
 	for _, old := range p.history.pasts {
 		if left := old.left - time.Duration(s.ElapsedNanos); left > 0 {
 			h.pasts = append(h.pasts, past{voters: old.voters, size: old.size, left: left})
@@ -125,6 +129,9 @@ func (p Position) historyAfterStamp(encoded []byte) (history, error) {
 	if !p.history.begun {
 		h = p.withUnstampedPasts(h, s.Undated)
 	}
+	if h.guarded && !p.history.guarded {
+		h.pasts = p.withSoleVoters(h.pasts) // mutant:sole-historyAfterStamp
+	}
 	return h, nil
 }
 
@@ -132,7 +139,7 @@ func (h history) proto() *pb.PeerHistory {
 	if !h.begun && h.stamp == 0 {
 		return nil
 	}
-	m := &pb.PeerHistory{Begun: h.begun, UnixNanos: h.stamp, Joining: h.joining, Shrinking: h.shrinking}
+	m := &pb.PeerHistory{Begun: h.begun, UnixNanos: h.stamp, Joining: h.joining, Shrinking: h.shrinking, Guarded: h.guarded}
 	for _, p := range h.pasts {
 		m.Pasts = append(m.Pasts, &pb.PeerPast{Voters: p.voters, Size: uint32(p.size), NanosLeft: int64(p.left)})
 	}
@@ -140,7 +147,7 @@ func (h history) proto() *pb.PeerHistory {
 }
 
 func historyFrom(m *pb.PeerHistory) history {
-	h := history{begun: m.GetBegun(), stamp: m.GetUnixNanos(), joining: m.GetJoining(), shrinking: m.GetShrinking()}
+	h := history{begun: m.GetBegun(), stamp: m.GetUnixNanos(), joining: m.GetJoining(), shrinking: m.GetShrinking(), guarded: m.GetGuarded()}
 	for _, p := range m.GetPasts() {
 		h.pasts = append(h.pasts, past{voters: p.GetVoters(), size: int(min(p.GetSize(), maxMembers)), left: time.Duration(p.GetNanosLeft())})
 	}

@@ -144,14 +144,15 @@ func (e *electorate) quorumOf(members membership, weigh func(Member) support) bo
 }
 
 // allowsDoubt reports whether members may elect and commit on the answers of every voter, with no sure majority.
-// The log of a sole voter does not expire, since no change of voters overlaps it: that takes the operator's word.
-// But an undated one does, since nobody was asked for that word. An undated one of two voters does not while either is sure, since nothing has been committed without that one.
+// The log of a sole voter does not expire, since it grows only on the operator's word (sole.go).
+// But an undated or unguarded one does, since nobody was asked for that word. An undated one of two voters does not while either is sure, since nothing has been committed without that one.
 func (e *electorate) allowsDoubt(members membership, sureVoters int) bool {
 	if !e.history.begun && members.majority() <= int(e.limit) { // mutant:limit-allowsDoubt
 		return false
 	}
 	isHalfSure := members.voters() == 2 && sureVoters > 0 && e.isUndated()
-	isSole := members.voters() == 1 && !e.isUndated() // mutant:history-isSole
+	isSole := members.voters() == 1 && !e.isUndated()     // mutant:history-isSole
+	isSole = isSole && !e.history.isUnguarded(e.declared) // mutant:sole-allowsDoubt
 	return isSole || isHalfSure || !e.hasExpired()
 }
 

@@ -141,6 +141,7 @@ func (r *replica) start() {
 		r.node.VouchEmpty()
 	}
 	r.node.KeepHistory(!r.atVersionThree)
+	r.node.GuardSoleVoters(r.options.GuardsSoleVoters)
 	r.beats, r.repeatAt = map[string]*pb.PeerMessage{}, map[string]time.Duration{}
 	r.store, r.more = r.disk.store, true
 	if r.node.self.state != proven {

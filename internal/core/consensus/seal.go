@@ -37,6 +37,7 @@ func (p Position) checksum() uint64 {
 		admitted += wordHash(0).add(member, a.run, a.index, a.term)
 	}
 	h = h.add(uint64(admitted), uint64(p.history.stamp)).addFlag(p.history.begun).addFlag(p.history.shrinking).add(p.history.joining...)
+	h = h.addFlag(p.history.guarded)
 	for _, old := range p.history.pasts {
 		h = h.add(uint64(old.left), uint64(old.size)).add(old.voters...)
 	}

@@ -22,7 +22,8 @@ type localReplica struct {
 
 	once []identity // the members whose data its disk shows that it has had
 
-	keepsHistory bool // see Node.KeepHistory
+	keepsHistory     bool // see Node.KeepHistory
+	guardsSoleVoters bool // see Node.GuardSoleVoters
 
 	// These are raft's, as of the last call to Node.observe.
 	term    uint64

@@ -57,7 +57,7 @@ func (ld *leader) stampIfDue(now clock.Instant) (proposed bool) {
 	}
 	// A log that has expired under a serving master bears a reading from before its clock jumped, or was corrected.
 	isMisdated := now.Sub(ld.stamps.lastAt) > ld.cfg.ElectionTimeout && ld.log.commit >= ld.stamps.index && ld.log.electorate.hasExpired()
-	return (now >= ld.stamps.dueAt || isMisdated) && ld.stamp(now, nil, false)
+	return (now >= ld.stamps.dueAt || isMisdated || ld.owesGuard()) && ld.stamp(now, nil, false)
 }
 
 // stamp proposes a stamp, which announces that some learners are to become voters, or the voters fewer. The leader must be serving.
@@ -72,6 +72,7 @@ func (ld *leader) stamp(now clock.Instant, joining []uint64, shrinking bool) (pr
 		ElapsedNanos: int64(min(now.Sub(s.lastAt), ld.cfg.scaled(maxStampElapsed))) * ld.cfg.CalendarSpeed,
 		Joining:      joining,
 		Shrinking:    shrinking,
+		Guarded:      ld.owesGuard(),
 		Undated:      !ld.log.position.history.begun && ld.log.position.history.stamp == 0,
 	}
 	if !ld.propose(now, tagStamp, pb.Encode(entry)) {

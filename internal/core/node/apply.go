@@ -41,6 +41,7 @@ func (n *Node) applyCommitted() {
 		}
 	}
 	n.consensus.KeepHistory(n.state.Version() >= HistoryVersion) // mutant:history-handleReady
+	n.consensus.GuardSoleVoters(n.state.Version() >= SoleVoterVersion)
 	n.dropMasterIfDeposed(n.now)
 }
 

@@ -36,7 +36,7 @@ func FoundWith(cfg Config, cellVersion uint32, records func(add func(state.Recor
 	for i, m := range cfg.Members {
 		members[i] = consensus.Member{Name: m.Name, Addr: m.Addr}
 	}
-	options := consensus.FoundOptions{RequireProof: cfg.RequireProof, BadDisks: cfg.BadDisks}
+	options := consensus.FoundOptions{RequireProof: cfg.RequireProof, BadDisks: cfg.BadDisks, GuardsSoleVoters: cellVersion >= node.SoleVoterVersion}
 	if cellVersion >= node.HistoryVersion {
 		options.Date = time.Now()
 	}

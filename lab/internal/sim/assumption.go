@@ -103,7 +103,7 @@ func (w *world) isBad(m consensus.Member) bool {
 // allows reports whether few enough of the members are bad, now and once their learners have become voters.
 // The operator checks a swap when he asks for it.
 func (w *world) allows(members membership) bool {
-	if members.count(w.isBad) >= members.majority() {
+	if !w.settings.allowsBad(members.count(w.isBad), members) {
 		return false
 	}
 	learners := members.learners()
@@ -114,9 +114,9 @@ func (w *world) allows(members membership) bool {
 		return true
 	}
 	grown := members.promote(learners...)
-	return grown.count(func(m consensus.Member) bool {
+	return w.settings.allowsBad(grown.count(func(m consensus.Member) bool {
 		return w.isBad(m) && (!members.find(m.Name).Learner || w.mayBePromotedBad(m))
-	}) < grown.majority()
+	}), grown)
 }
 
 // mayBePromotedBad is false for a learner that has only one directory, which has yet to take its id.

@@ -188,12 +188,15 @@ func (w *world) mayHoldAnything(i int) bool {
 
 // isDestroyed reports whether an image is of a sole voter in a cell that is to grow, which takes the operator's word.
 func (w *world) isDestroyed(i image) bool {
-	return w.settings.replicas > 1 && membership(i.store.at.Members()).voters() == 1
+	return w.settings.replicas > 1 && membership(i.store.at.Members()).voters() == 1 && !w.soleImagesSurvive()
 }
 
 // noteSettledMembers takes note if the operator has been told that the last change of members is done.
 func (w *world) noteSettledMembers() {
 	history := &w.memberHistory
+	if w.settings.badDisks != nil && w.settings.founders == 1 && history.largest > 1 {
+		w.reach(GrewFromOneDeclared)
+	}
 	hasSaved := func(m consensus.Member) bool {
 		r := w.soundDisk(m)
 		return r != nil && membership(r.disk.store.at.Members()).hasVotersOf(history.members)

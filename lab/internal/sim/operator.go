@@ -77,7 +77,7 @@ func (o *operator) addMember() {
 		}
 		free := slices.DeleteFunc(memberNames(o.world.settings.replicas+1), members.has)
 		r := o.directoryFor(free[0], o.world.settings.operatorMistakes && o.chance(0.6))
-		if !o.world.allowsImage(r, image{}) || o.hasEmptyNamesake(r) {
+		if !o.world.allowsImage(r, image{}) || o.hasEmptyNamesake(r) || !o.world.allowsLearner(members, r.member) {
 			return
 		}
 		err := o.withWordIfNeeded(func(images consensus.Images) error {

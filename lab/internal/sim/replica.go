@@ -89,7 +89,7 @@ func (w *world) prepare(name string, founders []string, first store) image {
 		members = append(members, consensus.Member{Name: a.Name, Addr: a.Addr})
 	}
 	var err error
-	options := consensus.FoundOptions{RequireProof: w.settings.requireProof}
+	options := consensus.FoundOptions{RequireProof: w.settings.requireProof, BadDisks: w.settings.badDisks, GuardsSoleVoters: w.settings.firstVersion == 0}
 	if !w.settings.isFoundedUndated() {
 		options.Date = w.trueTimeOfDay()
 	}

@@ -65,6 +65,7 @@ type settings struct {
 	suspendAfter          time.Duration // likewise
 	calendarSpeed         int64         // likewise
 
+	badDisks         *int   // unless nil, see declared.go
 	leavesEmptyDisks bool   // see emptydisks.go
 	zoned            bool   // see zones.go
 	stepwise         bool   // see stepwise.go
@@ -138,6 +139,9 @@ func drawSettings(d rng, seed uint64) settings {
 	s.lowSpace = seed%lowSpaceEvery == 0
 	if seed > HistorySeeds && seed <= UpgradeSeeds {
 		s = s.forHistory(d)
+	}
+	if seed > DeclaredSeeds && seed <= EmptyDiskSeeds {
+		s = s.forDeclaredBadDisks(d)
 	}
 	s.leavesEmptyDisks = seed > EmptyDiskSeeds && seed <= ZoneSeeds
 	if seed > ZoneSeeds && seed <= UpgradeSeeds {

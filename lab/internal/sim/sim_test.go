@@ -121,6 +121,19 @@ func TestSeedsWithSuspensionsAndFormerMembers(t *testing.T) {
 	}
 }
 
+func TestSeedsWithDeclaredBadDisks(t *testing.T) {
+	count := *seeds / 4
+	if testing.Short() || raceDetector {
+		count /= 10
+	}
+	s := Sweep(t.Context(), DeclaredSeeds+1, DeclaredSeeds+count, runtime.GOMAXPROCS(0), func(v *Violation) {
+		t.Errorf("%v\nto see why: bastion-lab sim --seeds %d --trace", v, v.Seed)
+	})
+	if count >= 90 && s.Reached[GrewFromOneDeclared].Times == 0 {
+		t.Errorf("no seed reached %q", GrewFromOneDeclared)
+	}
+}
+
 func TestSeedsThatChangeOneVoterAtATime(t *testing.T) {
 	count := *seeds / 6
 	if testing.Short() || raceDetector {
