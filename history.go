@@ -215,8 +215,9 @@ func (c *Client) askHistory(ctx context.Context, q *pb.HistoryQuery) (*pb.Histor
 // Purge erases from the history the contents of every version of a path, and of all below it, that has been
 // replaced or deleted. So first replace a secret, and then purge it. The events stay, and a RecordPurge joins them.
 //
-// It returns once every replica that answers has erased them, and those are a majority. Any other does so
-// when it returns, and gives nothing meanwhile. Only administrators may call it, and it needs cell version 8.
+// It returns once every replica that answers has erased them, and those are a majority of the voters. Any other does so
+// when it returns, and gives nothing meanwhile. A feed that comes to them fails with ErrMissed.
+// Only administrators may call it, and it needs cell version 8.
 func (c *Client) Purge(ctx context.Context, path string) (revision uint64, err error) {
 	page, err := c.askHistory(ctx, &pb.HistoryQuery{Path: path, Purge: rand.Uint64() | 1})
 	if errors.Is(err, ErrUnavailable) {

@@ -189,7 +189,8 @@ func (g *globals) purge() *cobra.Command {
 		Long: `Erase the old contents of a path, and of all below it, from the history at every replica.
 A replica that is down does so when it returns. The events stay, and the purge is one of them.
 
-It erases only what has been replaced or deleted, so do that first. Only administrators may.`,
+It erases only what has been replaced or deleted, so do that first. Only administrators may.
+A mirror's cell has a history of its own, so purge the copy there too.`,
 		Example: `  bastion put /config/db-password < new-password
   bastion history purge /config/db-password`,
 		Args: longPathArg,

@@ -3,6 +3,7 @@ package pb
 import (
 	"hash/crc32"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -14,6 +15,8 @@ const (
 	FeedPageBytes = MaxFile
 	// MaxFeedPage bounds even that, so that a page fits in a frame.
 	MaxFeedPage = MaxClientFrame - 128<<10
+	// SharedPageLife is how long after it asked for a page a proxy may still give that to a new call. A purge waits it out.
+	SharedPageLife = 2 * time.Second
 )
 
 func (f *Feed) validate() *Error {

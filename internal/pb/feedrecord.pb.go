@@ -27,9 +27,10 @@ const (
 type EarlierCall struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cell          uint64                 `protobuf:"fixed64,1,opt,name=cell,proto3" json:"cell,omitempty"`
-	Format        uint32                 `protobuf:"varint,2,opt,name=format,proto3" json:"format,omitempty"`                     // of a recorded revision
-	ZkEvents      bool                   `protobuf:"varint,3,opt,name=zk_events,json=zkEvents,proto3" json:"zk_events,omitempty"` // the record of ZooKeeper's events, and not that of feeds
-	Through       uint64                 `protobuf:"varint,4,opt,name=through,proto3" json:"through,omitempty"`                   // a revision
+	Format        uint32                 `protobuf:"varint,2,opt,name=format,proto3" json:"format,omitempty"`                              // of a recorded revision
+	ZkEvents      bool                   `protobuf:"varint,3,opt,name=zk_events,json=zkEvents,proto3" json:"zk_events,omitempty"`          // the record of ZooKeeper's events, and not that of feeds
+	Through       uint64                 `protobuf:"varint,4,opt,name=through,proto3" json:"through,omitempty"`                            // a revision
+	LoadedIndex   uint64                 `protobuf:"varint,5,opt,name=loaded_index,json=loadedIndex,proto3" json:"loaded_index,omitempty"` // of the caller's state. A replica that has yet to apply that may not know of a purge.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -92,6 +93,13 @@ func (x *EarlierCall) GetThrough() uint64 {
 	return 0
 }
 
+func (x *EarlierCall) GetLoadedIndex() uint64 {
+	if x != nil {
+		return x.LoadedIndex
+	}
+	return 0
+}
+
 // EarlierChanges answers one.
 type EarlierChanges struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -108,6 +116,7 @@ type EarlierChanges struct {
 	ZkAclsBound   uint64                        `protobuf:"varint,9,opt,name=zk_acls_bound,json=zkAclsBound,proto3" json:"zk_acls_bound,omitempty"`
 	Published     []*EarlierChanges_Publication `protobuf:"bytes,10,rep,name=published,proto3" json:"published,omitempty"` // oldest first
 	Checksum      uint64                        `protobuf:"fixed64,11,opt,name=checksum,proto3" json:"checksum,omitempty"` // the XXH64 of the rest, encoded (S4)
+	Purged        *EarlierChanges_Purges        `protobuf:"bytes,12,opt,name=purged,proto3" json:"purged,omitempty"`       // all since the range began; absent if the replica's release does not keep them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -217,6 +226,13 @@ func (x *EarlierChanges) GetChecksum() uint64 {
 		return x.Checksum
 	}
 	return 0
+}
+
+func (x *EarlierChanges) GetPurged() *EarlierChanges_Purges {
+	if x != nil {
+		return x.Purged
+	}
+	return nil
 }
 
 // A Move is the last time that a principal joined any list, or left one.
@@ -376,17 +392,62 @@ func (x *EarlierChanges_Publication) GetRevision() uint64 {
 	return 0
 }
 
+type EarlierChanges_Purges struct {
+	state         protoimpl.MessageState        `protogen:"open.v1"`
+	Purges        []*EarlierChanges_Publication `protobuf:"bytes,1,rep,name=purges,proto3" json:"purges,omitempty"` // the path, and the revision that the state had
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EarlierChanges_Purges) Reset() {
+	*x = EarlierChanges_Purges{}
+	mi := &file_feedrecord_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EarlierChanges_Purges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EarlierChanges_Purges) ProtoMessage() {}
+
+func (x *EarlierChanges_Purges) ProtoReflect() protoreflect.Message {
+	mi := &file_feedrecord_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EarlierChanges_Purges.ProtoReflect.Descriptor instead.
+func (*EarlierChanges_Purges) Descriptor() ([]byte, []int) {
+	return file_feedrecord_proto_rawDescGZIP(), []int{1, 3}
+}
+
+func (x *EarlierChanges_Purges) GetPurges() []*EarlierChanges_Publication {
+	if x != nil {
+		return x.Purges
+	}
+	return nil
+}
+
 var File_feedrecord_proto protoreflect.FileDescriptor
 
 const file_feedrecord_proto_rawDesc = "" +
 	"\n" +
 	"\x10feedrecord.proto\x12\n" +
-	"bastion.v1\"p\n" +
+	"bastion.v1\"\x93\x01\n" +
 	"\vEarlierCall\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x06R\x04cell\x12\x16\n" +
 	"\x06format\x18\x02 \x01(\rR\x06format\x12\x1b\n" +
 	"\tzk_events\x18\x03 \x01(\bR\bzkEvents\x12\x18\n" +
-	"\athrough\x18\x04 \x01(\x04R\athrough\"\x83\x05\n" +
+	"\athrough\x18\x04 \x01(\x04R\athrough\x12!\n" +
+	"\floaded_index\x18\x05 \x01(\x04R\vloadedIndex\"\x88\x06\n" +
 	"\x0eEarlierChanges\x12\x1b\n" +
 	"\task_again\x18\x01 \x01(\bR\baskAgain\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
@@ -400,7 +461,8 @@ const file_feedrecord_proto_rawDesc = "" +
 	"\rzk_acls_bound\x18\t \x01(\x04R\vzkAclsBound\x12D\n" +
 	"\tpublished\x18\n" +
 	" \x03(\v2&.bastion.v1.EarlierChanges.PublicationR\tpublished\x12\x1a\n" +
-	"\bchecksum\x18\v \x01(\x06R\bchecksum\x1a@\n" +
+	"\bchecksum\x18\v \x01(\x06R\bchecksum\x129\n" +
+	"\x06purged\x18\f \x01(\v2!.bastion.v1.EarlierChanges.PurgesR\x06purged\x1a@\n" +
 	"\x04Move\x12\x1c\n" +
 	"\tprincipal\x18\x01 \x01(\x06R\tprincipal\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x1aZ\n" +
@@ -409,7 +471,9 @@ const file_feedrecord_proto_rawDesc = "" +
 	"\x05moves\x18\x02 \x03(\v2\x1f.bastion.v1.EarlierChanges.MoveR\x05moves\x1a=\n" +
 	"\vPublication\x12\x12\n" +
 	"\x04root\x18\x01 \x01(\tR\x04root\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevisionB+Z)github.com/tallowmere/bastion/internal/pbb\x06proto3"
+	"\brevision\x18\x02 \x01(\x04R\brevision\x1aH\n" +
+	"\x06Purges\x12>\n" +
+	"\x06purges\x18\x01 \x03(\v2&.bastion.v1.EarlierChanges.PublicationR\x06purgesB+Z)github.com/tallowmere/bastion/internal/pbb\x06proto3"
 
 var (
 	file_feedrecord_proto_rawDescOnce sync.Once
@@ -423,24 +487,27 @@ func file_feedrecord_proto_rawDescGZIP() []byte {
 	return file_feedrecord_proto_rawDescData
 }
 
-var file_feedrecord_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_feedrecord_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_feedrecord_proto_goTypes = []any{
 	(*EarlierCall)(nil),                // 0: bastion.v1.EarlierCall
 	(*EarlierChanges)(nil),             // 1: bastion.v1.EarlierChanges
 	(*EarlierChanges_Move)(nil),        // 2: bastion.v1.EarlierChanges.Move
 	(*EarlierChanges_Moves)(nil),       // 3: bastion.v1.EarlierChanges.Moves
 	(*EarlierChanges_Publication)(nil), // 4: bastion.v1.EarlierChanges.Publication
+	(*EarlierChanges_Purges)(nil),      // 5: bastion.v1.EarlierChanges.Purges
 }
 var file_feedrecord_proto_depIdxs = []int32{
 	3, // 0: bastion.v1.EarlierChanges.joined:type_name -> bastion.v1.EarlierChanges.Moves
 	3, // 1: bastion.v1.EarlierChanges.left:type_name -> bastion.v1.EarlierChanges.Moves
 	4, // 2: bastion.v1.EarlierChanges.published:type_name -> bastion.v1.EarlierChanges.Publication
-	2, // 3: bastion.v1.EarlierChanges.Moves.moves:type_name -> bastion.v1.EarlierChanges.Move
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5, // 3: bastion.v1.EarlierChanges.purged:type_name -> bastion.v1.EarlierChanges.Purges
+	2, // 4: bastion.v1.EarlierChanges.Moves.moves:type_name -> bastion.v1.EarlierChanges.Move
+	4, // 5: bastion.v1.EarlierChanges.Purges.purges:type_name -> bastion.v1.EarlierChanges.Publication
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_feedrecord_proto_init() }
@@ -454,7 +521,7 @@ func file_feedrecord_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_feedrecord_proto_rawDesc), len(file_feedrecord_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

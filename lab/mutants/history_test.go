@@ -10,6 +10,7 @@ var (
 	undoQueue     = catcher{"history", "TestARevertBringsBackNoEphemeralFileOrQueueItemAndRemovesNone"}
 	undoMeanwhile = catcher{"history", "TestARevertFailsAndOpensNothingIfAnotherActsBetweenItsTransactions"}
 	undoModel     = catcher{"history", "TestARevertLeavesThePastStateOrChangesNothingAndOpensNothingOnTheWay"}
+	undoFeed      = catcher{"state", "TestAFeedIsMissedExactlyIfItPassesAPurgedVersion"}
 )
 
 var undoMutants = []mutant{
@@ -39,6 +40,11 @@ var undoMutants = []mutant{
 	{"H2", "purged contents stay on the disk", undoPurge, always("H2-obey")},
 	{"H2", "a purge that was missed is not obeyed", undoPurge, skip("H2-copied-purge")},
 	{"H2", "a purge that is repeated is logged again", catcher{"master", "TestAnActIsLoggedOnceAndOnlyAtAVersionThatHasThem"}, never("H2-once")},
+	{"H2", "a feed gives purged contents", undoFeed, always("H2-feed")},
+	{"H2", "a replica that has loaded its state knows of no purge", undoFeed, skip("H2-earlier")},
+	{"H2", "a purge takes a slow replica for one that is down", catcher{"history", "TestAPurgeWaitsForASlowReplicaThatAnswers"}, never("H2-slow")},
+	{"H2", "a purge counts learners", catcher{"history", "TestAPurgeNeedsAMajorityOfTheVoters"}, edit("H2-voters", " && slices.Contains(voters, peer.Name)", "")},
+	{"H2", "an event is dated by when it was recorded", catcher{"history", "TestAReplicaThatCatchesUpKeepsNothingBeyondItsAge"}, skip("H2-dated")},
 	{"H2", "a read crosses a purge", undoPurge, never("H2-purged")},
 
 	{"H3", "a revert overlooks a change since its plan", catcher{"history", "TestARevertIsOneNewWriteThatIsPreviewedAndFailsIfTheFilesChange"}, never("H3-meanwhile")},

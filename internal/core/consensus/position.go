@@ -32,6 +32,17 @@ type Position struct {
 // Members returns the cell's replicas as of p, sorted by name.
 func (p Position) Members() []Member { return slices.Clone(p.members) }
 
+// ActiveVoterNames returns those of the members that are neither learners nor suspended.
+func (p Position) ActiveVoterNames() (names []string) {
+	ids := p.activeVoters()
+	for _, m := range p.members {
+		if slices.Contains(ids, m.ID) {
+			names = append(names, m.Name)
+		}
+	}
+	return names
+}
+
 // Marshal encodes p for ParsePosition.
 func (p Position) Marshal() []byte {
 	if p.Index == 0 {

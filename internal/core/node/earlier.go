@@ -24,6 +24,7 @@ func (n *Node) EarlierCall(zkEvents bool) *pb.EarlierCall {
 	call := n.state.EarlierCall(zkEvents)
 	if call != nil {
 		call.Cell = n.Cell()
+		call.LoadedIndex = n.LoadedAt()
 	}
 	return call
 }
@@ -33,7 +34,7 @@ func (n *Node) GiveEarlier(call *pb.EarlierCall) *pb.EarlierChanges {
 	if call.Cell != n.Cell() || n.halted != nil {
 		return &pb.EarlierChanges{}
 	}
-	if n.CheckStore() != nil || n.inDoubt() {
+	if n.CheckStore() != nil || n.inDoubt() || n.sums.applied < call.LoadedIndex { // a purge draws no revision
 		return &pb.EarlierChanges{AskAgain: true}
 	}
 	return n.state.GiveEarlier(call)

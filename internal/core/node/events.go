@@ -33,3 +33,6 @@ func (n *Node) Guards(paths []string, principal string) (guards []state.Guard, r
 
 // HasIssued is the state's.
 func (n *Node) HasIssued(revision uint64) bool { return n.state.HasIssued(revision) }
+
+// ActiveVoters returns the names of the members that are neither learners nor suspended.
+func (n *Node) ActiveVoters() []string { return n.consensus.Position().ActiveVoterNames() }

@@ -38,9 +38,11 @@ type feedKey struct {
 // A sharedFeed exists for as long as it has pages, or a call at the master.
 type sharedFeed struct {
 	key     feedKey
-	pages   []*pb.FeedPage // in order, perhaps with gaps
+	pages   []*pb.FeedPage  // in order, perhaps with gaps
+	staleAt []clock.Instant // for each page, when it may have contents whose purge has returned (H2)
 	sent    *call
-	waiters sharedRead // for the answer to that
+	askedAt clock.Instant // the master makes its page no earlier
+	waiters sharedRead    // for the answer to that
 }
 
 // sharedFeeds are those of one uplink. The zero sharedFeeds is empty.
@@ -74,6 +76,7 @@ func (fs *sharedFeeds) find(key feedKey) *sharedFeed {
 func (fs *sharedFeeds) keep(now clock.Instant, f *sharedFeed, page *pb.FeedPage, maxBytes int) {
 	size := page.SizeVT() + len(f.key.path) + pageOverhead
 	f.pages = append(f.pages, page)
+	f.staleAt = append(f.staleAt, f.askedAt.Add(pb.SharedPageLife))
 	fs.kept = append(fs.kept, keptPage{f, size, now.Add(keepPagesFor)})
 	fs.bytes += size
 	fs.maxBytes = maxBytes
@@ -89,6 +92,7 @@ func (fs *sharedFeeds) trim(now clock.Instant) {
 		fs.kept = fs.kept[1:]
 		f.pages[0] = nil
 		f.pages = f.pages[1:]
+		f.staleAt = f.staleAt[1:]
 		fs.dropIfIdle(f)
 	}
 }
@@ -100,11 +104,12 @@ func (fs *sharedFeeds) dropIfIdle(f *sharedFeed) {
 }
 
 // after returns a reply's worth of the pages that lead on from a revision, and whether any page is later than it.
-func (f *sharedFeed) after(since uint64) (pages []*pb.FeedPage, isBehind bool) {
+func (f *sharedFeed) after(now clock.Instant, since uint64) (pages []*pb.FeedPage, isBehind bool) {
+	fresh := f.pages[sort.Search(len(f.pages), func(i int) bool { return f.staleAt[i] > now }):]
 	if f.key.scan != "" {
-		return slices.Clone(f.pages), false
+		return slices.Clone(fresh), false
 	}
-	later := f.pages[sort.Search(len(f.pages), func(i int) bool { return f.pages[i].Through > since }):]
+	later := fresh[sort.Search(len(fresh), func(i int) bool { return fresh[i].Through > since }):]
 	n := 0
 	for size := 0; n < len(later) && later[n].Since <= since; n++ {
 		size += later[n].SizeVT()
@@ -161,7 +166,7 @@ func (r *Relay) shareFeed(c *client, k *call) (isShared bool) {
 	}
 	feeds, _ := r.sharedFeedsFor(k.Feed)
 	f := feeds.find(feedKeyOf(c, k.Feed))
-	pages, isBehind := f.after(k.Feed.Since)
+	pages, isBehind := f.after(r.now, k.Feed.Since)
 	switch {
 	case len(pages) > 0:
 		if reply := pb.FeedReply(pages...); c.canTakeAtOnce(reply.SizeVT()) {
@@ -173,6 +178,7 @@ func (r *Relay) shareFeed(c *client, k *call) (isShared bool) {
 		feeds.dropIfIdle(f)
 	case f.sent == nil:
 		f.sent = k
+		f.askedAt = r.now
 		feeds.bySent[k] = f
 	case f.sent.Feed.Since <= k.Feed.Since:
 		f.waiters.add(c, k)
@@ -195,7 +201,7 @@ func (r *Relay) finishFeed(sent *call, reply *pb.Reply) {
 	if page.GetThrough() > page.GetSince() || len(page.GetNodes()) > 0 {
 		feeds.keep(r.now, f, page, maxBytes)
 	}
-	waiting := f.waiters.waiting
+	waiting, staleAt := f.waiters.waiting, f.askedAt.Add(pb.SharedPageLife)
 	f.waiters = sharedRead{}
 	f.sent = nil
 	delete(feeds.bySent, sent)
@@ -206,7 +212,7 @@ func (r *Relay) finishFeed(sent *call, reply *pb.Reply) {
 		if k == nil {
 			continue
 		}
-		switch suits := page != nil && k.Feed.Since <= page.Through; {
+		switch suits := page != nil && k.Feed.Since <= page.Through && k.queuedAt < staleAt; {
 		case suits && w.client.canTakeAtOnce(size):
 			r.finishCall(w.client, k.Id, reply)
 		case suits, reply.GetError() != nil: // which may be the one session's

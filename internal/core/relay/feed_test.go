@@ -137,3 +137,17 @@ func TestKeptPagesStayWithinTheirBudgets(t *testing.T) {
 		}
 	}
 }
+
+// A purge may have returned meanwhile.
+func TestALatePageIsGivenToNoCallThatCameLongAfterItWasAskedFor(t *testing.T) {
+	f := newFleet(t, 4)
+	f.subscribe(10, 1, 2)
+	f.wait(pb.SharedPageLife)
+	f.subscribe(10, 3)
+	f.feed(20)
+	f.wantPages("(10,20]", 1, 2)
+	f.subscribe(10, 4)
+	f.wantPages("", 3, 4)
+	f.feed(30)
+	f.wantPages("(10,30]", 3, 4)
+}

@@ -140,7 +140,8 @@ func (s *State) decideChange(sess *Session, c *pb.Command, out *Outcome) {
 func (s *State) conclude(c *pb.Command, d *decision, out *Outcome) {
 	s.storeCommits(d.commits)
 	switch {
-	case c.Act != nil: // it is only an event
+	case c.Act != nil: // it changes nothing that is replicated
+		s.notePurge(c.Act)
 	case c.Open != nil:
 		s.Sessions.open(c.Open, out)
 	case c.Leases != nil:

@@ -4,7 +4,7 @@ package state
 // It then takes their earlier parts from other replicas, a piece at a time and newest first, so that as master it can go on with
 // any feed that they could (P14). Every replica records the same, so any may give any piece.
 //
-// A piece brings the changes to rights and the publications of its range, since those decide MISSED. A replica remembers only each
+// A piece brings the changes to rights, the purges and the publications of its range, since those decide MISSED. A replica remembers only each
 // principal's last move. If that is after the range it comes with a later piece, or from the log before this replica can be master.
 
 import (
@@ -41,6 +41,7 @@ var (
 type earlierWait struct {
 	isAwaited bool
 	feed, zk  recordWait
+	loaded    uint64 // the state's revision, as it was loaded
 	zkLoaded  uint64 // the floor of the record of events, as it was loaded
 }
 
@@ -53,6 +54,7 @@ type recordWait struct {
 // Until EndEarlier, a feed that needs them is told to ask again.
 func (s *State) AwaitEarlier() {
 	s.earlier = earlierWait{isAwaited: true, feed: recordWait{floor: s.feed.floor}, zk: recordWait{floor: s.zkEvents.floor}, zkLoaded: s.zkEvents.floor}
+	s.earlier.loaded = s.meta.revision
 }
 
 // EndEarlier says that no more will come. The readers must be stopped.
@@ -150,6 +152,7 @@ func (q *feedRecord) addHistories(piece *pb.EarlierChanges) {
 	piece.Left = q.rights.left.within(piece.After, piece.Through)
 	piece.ReadersSet = q.rights.readersSet
 	piece.ZkAclsBound = q.rights.zkACLsBound
+	piece.Purged = q.purges.after(piece.After)
 	all := q.published.queue
 	for i := sort.Search(len(all), func(i int) bool { return all[i].revision > piece.After }); i < len(all) && all[i].revision <= piece.Through; i++ {
 		piece.Published = append(piece.Published, &pb.EarlierChanges_Publication{Root: all[i].root, Revision: all[i].revision})
@@ -200,6 +203,9 @@ func (s *State) TakeEarlier(call *pb.EarlierCall, piece *pb.EarlierChanges) (isT
 	}
 	q.prepend(earlier, &s.corruption)
 	q.takeHistories(piece)
+	if !call.ZkEvents {
+		q.purges.take(piece.Purged, s.earlier.loaded) // mutant:H2-earlier
+	}
 	wait.floor = q.floor
 	return true, nil
 }

@@ -25,6 +25,7 @@ func missed(f *pb.Feed, why string) *pb.Error {
 const (
 	rightsChanged = "the right to read them has changed"
 	cameIntoView  = "an import has been published, or the right to read them has changed"
+	wasPurged     = "an administrator has purged contents that were among them"
 	tooLarge      = "a transaction is too large to send"
 )
 
@@ -40,6 +41,7 @@ type feedPager struct {
 
 	net          latestChanges
 	hasWithdrawn bool // see withdraw
+	hasMetPurge  bool // a change that it would have given has been purged
 	resumeWork   int  // see resume
 }
 
@@ -137,7 +139,11 @@ func (p *feedPager) addRevision(r sealedRevision) *pb.Error {
 	p.work += len(r) / feedBytesPerWork
 	for e := range r.entries {
 		p.work++
-		if name.IsWithin(e.path, p.root) && !p.addChange(r.number(), e) {
+		switch {
+		case !name.IsWithin(e.path, p.root), p.addChange(r.number(), e):
+		case p.hasMetPurge:
+			return missed(p.feed, wasPurged)
+		default:
 			return missed(p.feed, cameIntoView)
 		}
 	}
@@ -177,6 +183,10 @@ func (p *feedPager) addChange(revision uint64, e feedEntry) (ok bool) {
 		c = pb.FeedChange{Revision: revision, Kind: pb.FeedChange_DELETED, Path: e.path}
 	case !saw:
 		c.Kind = pb.FeedChange_CREATED
+	}
+	if c.Stat.GetSize() > 0 && p.isPurged(e.path) { // even its checksum could give a short secret away
+		p.hasMetPurge = true
+		return false
 	}
 	if p.feed.StatOnly || c.Kind == pb.FeedChange_ACL_SET {
 		c.Contents = nil

@@ -32,6 +32,7 @@ type feedRecord struct {
 	latest       uint64      // the last that it has, or else the floor
 	rights       rightsHistory
 	published    publicationHistory
+	purges       purgeHistory
 
 	trail   trail
 	unadded []byte // for each revision its number, a field with its entries and links, and the hash of those

@@ -105,11 +105,15 @@ func (h *History) copyFrom(ctx context.Context, from *pb.Address, page *pb.Histo
 		return errNoRoom
 	}
 	w := h.newSegment(page.Copied.After.Value(), true, builder)
-	oldest := page.Copied.Oldest
-	for page.GetCopied() != nil && page.Copied.After.Value() == w.reached && page.Copied.Oldest <= oldest+h.segmentTime() {
+	oldest, purges := page.Copied.Oldest, len(h.snapshot().purges)
+	for page.GetCopied() != nil && page.Copied.After.Value() == w.reached && h.isNear(page.Copied.Oldest, oldest) {
 		if err := h.addCopied(w, page); err != nil {
 			w.discard()
 			return err
+		}
+		if len(h.snapshot().purges) > purges { // the keeper erases nothing in a draft, so the hole is begun again
+			w.discard()
+			return nil
 		}
 		if w.reached == hole.through || w.size() >= h.segmentBytes() {
 			break

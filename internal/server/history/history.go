@@ -51,6 +51,8 @@ type Cell interface {
 	ID() uint64
 	// Peers returns the other members, and the master, which may be this replica or nil.
 	Peers() (others []*pb.Address, master *pb.Address)
+	// Voters returns the names of the members that are neither learners nor suspended, and whether this is one. It leaves this one out.
+	Voters() (others []string, isVoter bool)
 	// Call returns the reply's error as its own.
 	Call(ctx context.Context, to *pb.Address, call *pb.HistoryCall) (*pb.HistoryReply, error)
 	// Locate returns an index that no answer has gone beyond. It is for the master, like ProposeAct.
@@ -100,8 +102,9 @@ type span struct{ after, through pb.Position }
 
 // A purge takes the contents from all earlier events at a path, and below it.
 type purge struct {
-	at   pb.Position
-	path string
+	at      pb.Position
+	path    string
+	heardAt time.Time // by this process
 }
 
 func (p purge) erases(r *record) bool { return r.at.Before(p.at) && name.IsWithin(r.path, p.path) }
@@ -216,9 +219,9 @@ func (h *History) notePurge(r *record) {
 	if r.op != pb.HistoryEvent_PURGE {
 		return
 	}
-	p := purge{r.at, strings.Clone(r.path)}
+	p := purge{r.at, strings.Clone(r.path), time.Now()}
 	h.update(func() {
-		if !slices.Contains(h.files.purges, p) {
+		if !slices.ContainsFunc(h.files.purges, func(known purge) bool { return known.at == p.at }) {
 			h.files.purges = append(h.files.purges, p)
 		}
 	})
@@ -241,6 +244,9 @@ func (h *History) trimBytes() int  { return int(min(h.segmentBytes()/4, maxTrimB
 
 // segmentTime is the most time that a file is to span, in milliseconds. Files are what expires.
 func (h *History) segmentTime() uint64 { return uint64(h.cfg.Age.Milliseconds() / 16) }
+
+// isNear reports whether two times may be in one file.
+func (h *History) isNear(a, b uint64) bool { return max(a, b)-min(a, b) <= h.segmentTime() }
 
 func timeOfDay() uint64 { return state.StampOf(time.Now()) }
 

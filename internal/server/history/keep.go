@@ -14,6 +14,9 @@ import (
 // Most are not, since they were trimmed before, and would otherwise be read in full at each pass.
 const sampledBlocks = 4
 
+// worthTrimming is the part of a segment that must be over its share, or else it is rewritten only as a last resort.
+const worthTrimming = 0.25
+
 var errReplaced = errors.New("a file of the history has gone")
 
 // A keeper rewrites and deletes the finished segments. Nothing else does.
@@ -35,11 +38,14 @@ func newKeeper(h *History) *keeper {
 func (k *keeper) run(ctx context.Context) {
 	for {
 		k.measure()
-		for _, step := range []func(context.Context) error{k.dropDamaged, k.erase, k.expire, k.trim, k.merge} {
+		for _, step := range []func(context.Context) error{k.dropDamaged, k.expire, k.erase, k.trim, k.merge} {
 			if err := step(ctx); err != nil {
 				k.report(err)
 				k.forgetUsage()
 			}
+		}
+		if ctx.Err() != nil {
+			return
 		}
 		select {
 		case <-k.toTidy:
@@ -250,11 +256,20 @@ func (h *History) expiry() uint64 {
 	return timeOfDay() - min(uint64(h.cfg.Age.Milliseconds()), timeOfDay())
 }
 
+// expire drops files in order, so that a master whose clock is behind cannot have earlier events dropped.
+// But a file with no events is dated by when it was written, which says nothing of those that follow.
 func (k *keeper) expire(ctx context.Context) error {
-	for _, s := range k.snapshot().segments {
-		if s.isOpen || s.newest >= k.expiry() {
+	segments, expired := k.snapshot().segments, 0
+	for i, s := range segments {
+		isExpired := s.newest < k.expiry()
+		if s.isOpen || !isExpired && slices.ContainsFunc(s.blocks, func(b block) bool { return b.recordBytes > 0 }) {
 			break
 		}
+		if isExpired {
+			expired = i + 1
+		}
+	}
+	for _, s := range segments[:expired] {
 		if err := k.dropOldest(ctx, s); err != nil {
 			return err
 		}
@@ -307,36 +322,40 @@ func (k *keeper) count(segments []*segment) error {
 
 // trim takes the history from seven eighths of its limit to three quarters. Half of the limit is shared out
 // fairly (usage.go). The rest holds the newest events of the paths that are over their shares.
+// It makes one pass, since the recorder may fill the room as fast, and the keeper's other steps must have their turns.
 func (k *keeper) trim(ctx context.Context) error {
-	limit := k.limit.Load()
-	if files := k.snapshot(); files.size() > limit/4*3 { // early, since the first count is a long one
-		if err := k.count(files.finished()); err != nil {
+	limit, files := k.limit.Load(), k.snapshot()
+	segments := files.finished()
+	if files.size() <= limit/4*3 || len(segments) == 0 {
+		return nil
+	}
+	if err := k.count(segments); err != nil || files.size() <= limit/8*7 { // early, since the first count is a long one
+		return err
+	}
+	overhead := snapshot{segments: segments}.size() - k.usage.root.bytes
+	k.usage.root.divide(max(limit/2-overhead, limit/4))
+	// No event that is within its share is lost while there is any other way to make room.
+	for _, makeRoom := range []func() (bool, error){
+		func() (bool, error) { return k.trimOldest(ctx, segments, sampledBlocks, worthTrimming) },
+		func() (bool, error) { return k.trimOldest(ctx, segments, math.MaxInt, worthTrimming) },
+		func() (bool, error) { return k.mergeSome(ctx) }, // files that have little but their trims
+		func() (bool, error) { return k.trimOldest(ctx, segments, math.MaxInt, 0) },
+		func() (bool, error) { return true, k.dropOldest(ctx, segments[0]) }, // it is full of what is never trimmed
+	} {
+		if hasMadeRoom, err := makeRoom(); err != nil {
 			return err
+		} else if hasMadeRoom || k.snapshot().size() <= limit/8*7 {
+			break
 		}
 	}
-	for files := k.snapshot(); files.size() > limit/8*7 && len(files.finished()) > 0; files = k.snapshot() {
-		segments := files.finished()
-		if err := k.count(segments); err != nil {
-			return err
-		}
-		overhead := snapshot{segments: segments}.size() - k.usage.root.bytes
-		k.usage.root.divide(max(limit/2-overhead, limit/4))
-		hasTrimmed, err := k.trimOldest(ctx, segments, limit/4*3, sampledBlocks)
-		if err == nil && !hasTrimmed { // no event that is within its share is lost for a poor sample
-			hasTrimmed, err = k.trimOldest(ctx, segments, limit/4*3, math.MaxInt)
-		}
-		if err == nil && !hasTrimmed { // it is full of what is never trimmed
-			err = k.dropOldest(ctx, segments[0])
-		}
-		if err != nil {
-			return err
-		}
-	}
+	k.wakeKeeper()
 	return nil
 }
 
-func (k *keeper) trimOldest(ctx context.Context, segments []*segment, target int64, sample int) (hasTrimmed bool, err error) {
+// trimOldest rewrites the segments of which more than some part is over its share.
+func (k *keeper) trimOldest(ctx context.Context, segments []*segment, sample int, part float64) (hasTrimmed bool, err error) {
 	k.passes++
+	target := k.limit.Load() / 4 * 3
 	isOver := func(r *record) bool {
 		return mayBeTrimmed(r.op) && k.usage.isOver(r.path) // mutant:H1-fair
 	}
@@ -353,7 +372,7 @@ func (k *keeper) trimOldest(ctx context.Context, segments []*segment, target int
 			break
 		}
 		over, stride := 0, max(len(s.blocks)/sample, 1)
-		isWorthWriting := func() bool { return int64(over*stride) >= s.size()/4 }
+		isWorthWriting := func() bool { return float64(over*stride) > part*float64(s.size()) }
 		err := k.eachRecordUntil(s, stride, isWorthWriting, func(r *record) {
 			if isOver(r) {
 				over += r.weight()
@@ -371,16 +390,22 @@ func (k *keeper) trimOldest(ctx context.Context, segments []*segment, target int
 
 // merge joins small neighbours, and packs a quiet cell's small blocks. So memory follows the history's size, and not its age.
 func (k *keeper) merge(ctx context.Context) error {
+	_, err := k.mergeSome(ctx)
+	return err
+}
+
+func (k *keeper) mergeSome(ctx context.Context) (hasMerged bool, _ error) {
 	for segments := k.snapshot().finished(); len(segments) > 0; {
 		n := k.mergeable(segments)
 		if s := segments[0]; n > 1 || int64(len(s.blocks)) > 8+s.size()/(8<<10) {
 			if err := k.rewrite(ctx, segments[:n], dropsNone); err != nil {
-				return err
+				return hasMerged, err
 			}
+			hasMerged = true
 		}
 		segments = segments[n:]
 	}
-	return nil
+	return hasMerged, nil
 }
 
 // mergeable returns how many of the first segments should be one. The first is copied only if that makes it half as large again.
@@ -389,7 +414,7 @@ func (k *keeper) mergeable(segments []*segment) int {
 	n, size := 1, first.size()
 	for ; n < len(segments); n++ {
 		s := segments[n]
-		if s.after != segments[n-1].through || size+s.size() > k.segmentBytes() || s.oldest > first.oldest+k.segmentTime() {
+		if s.after != segments[n-1].through || size+s.size() > k.segmentBytes() || !k.isNear(s.oldest, first.oldest) {
 			break
 		}
 		size += s.size()

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -18,6 +19,7 @@ type recorder struct {
 	history *History
 	builder *blockBuilder
 	open    *segmentWriter // nil between segments
+	began   uint64         // the time of the first that it was given
 	noted   *chunk         // the last whose trims it has
 	body    []byte         // its memory is used again
 	reader  contentsReader
@@ -62,18 +64,24 @@ func (r *recorder) write(ctx context.Context, c *chunk) error {
 		}
 	}
 	now := timeOfDay()
-	hasPurge := false
+	date, hasPurge := now, false
 	for e := range r.reader.withContents(c.store, c.eventsAfter(reached)) {
-		if err := r.begin(ctx, c, reached, now); err != nil {
+		e.Time = cmp.Or(e.Time, now) // it has none if its entry had no commands
+		// It is not dated now, or a replica that catches up would keep it for longer.
+		date = e.Time // mutant:H2-dated
+		if err := r.begin(ctx, c, reached, date); err != nil {
 			return err
 		}
 		reached = e.Position()
 		hasPurge = hasPurge || e.Op == pb.HistoryEvent_PURGE
-		if err := r.add(e, now); err != nil {
+		if err := r.add(e); err != nil {
 			return err
 		}
 	}
-	if err := r.begin(ctx, c, reached, now); err != nil {
+	if date < r.history.expiry() { // their file is then finished, and the history's end is in another
+		date = now
+	}
+	if err := r.begin(ctx, c, reached, date); err != nil {
 		return err
 	}
 	r.open.reached = c.through
@@ -86,9 +94,14 @@ func (r *recorder) write(ctx context.Context, c *chunk) error {
 	return r.syncIfDue(c)
 }
 
-// begin sees that there is an open segment, which has come to a position. A thinned
+// begin sees that there is an open segment, which has come to a position, for events of some time. A thinned
 // chunk's is a draft, which nobody reads until it is finished, since only then does it have its trims.
-func (r *recorder) begin(ctx context.Context, c *chunk, at pb.Position, now uint64) error {
+func (r *recorder) begin(ctx context.Context, c *chunk, at pb.Position, date uint64) error {
+	if r.open != nil && !r.history.isNear(r.began, date) {
+		if err := r.finish(); err != nil {
+			return err
+		}
+	}
 	if r.open == nil {
 		ctx, cancel := context.WithDeadline(ctx, c.queued.Add(2*lateAfter))
 		defer cancel()
@@ -96,6 +109,7 @@ func (r *recorder) begin(ctx context.Context, c *chunk, at pb.Position, now uint
 			return errNoRoom
 		}
 		r.open = r.history.newSegment(at, c.trims != nil, r.builder)
+		r.began = date
 		r.noted = nil
 		if r.open.err == nil && !r.open.isDraft {
 			r.open.err = r.history.dir.sync()
@@ -105,15 +119,11 @@ func (r *recorder) begin(ctx context.Context, c *chunk, at pb.Position, now uint
 		r.noted = c
 		r.open.trims.addAll(c.trims.list()) // mutant:H1-thinned
 	}
-	r.open.setTimes(now, now)
+	r.open.setTimes(date, date)
 	return r.open.err
 }
 
-func (r *recorder) add(e *pb.HistoryEvent, now uint64) error {
-	if e.Time == 0 { // its entry had no commands
-		e.Time = now
-	}
-	r.open.setTimes(now, max(now, e.Time))
+func (r *recorder) add(e *pb.HistoryEvent) error {
 	if e.Act != 0 {
 		r.history.noteAct(e)
 	}
@@ -137,7 +147,7 @@ func (r *recorder) endBlock() error {
 	if !w.isDraft {
 		h.replace(&sofar, &sofar)
 	}
-	if w.size() >= h.segmentBytes() || len(w.blocks) >= maxOpenCount || w.oldest > sofar.oldest+h.segmentTime() {
+	if w.size() >= h.segmentBytes() || len(w.blocks) >= maxOpenCount {
 		return r.finish()
 	}
 	return nil

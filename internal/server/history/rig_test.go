@@ -30,11 +30,12 @@ type rig struct {
 
 // A member is one of them, and its Cell.
 type member struct {
-	*History // nil while it is down
-	rig      *rig
-	name     string
-	cfg      Config
-	stop     func()
+	*History  // nil while it is down
+	rig       *rig
+	name      string
+	cfg       Config
+	stop      func()
+	isLearner bool
 }
 
 var administrator = &pb.Principal{Name: "root", Role: pb.Principal_ADMIN}
@@ -100,6 +101,15 @@ func (m *member) Peers() (others []*pb.Address, master *pb.Address) {
 	return others, &pb.Address{Name: m.name}
 }
 
+func (m *member) Voters() (others []string, isVoter bool) {
+	for _, o := range m.rig.members {
+		if o != m && !o.isLearner {
+			others = append(others, o.name)
+		}
+	}
+	return others, !m.isLearner
+}
+
 func (m *member) Call(ctx context.Context, to *pb.Address, call *pb.HistoryCall) (*pb.HistoryReply, error) {
 	membership.Lock()
 	h := m.rig.members[to.Name[0]-'a'].History
@@ -116,6 +126,8 @@ type change struct {
 	op    pb.HistoryEvent_Op
 	path  string
 	value []byte
+	act   uint64
+	age   time.Duration // when the members hear of it
 }
 
 func put(path, value string) change { return change{path: path, value: []byte(value)} }
@@ -134,7 +146,8 @@ func (r *rig) give(s Save, changes ...change) {
 	for i, c := range changes {
 		r.revision++
 		r.pathAt[r.revision] = c.path
-		e := &pb.HistoryEvent{Op: c.op, Path: c.path, Revision: r.revision, Number: pb.FirstNumberIn(r.index) + uint64(i), Time: timeOfDay()}
+		e := &pb.HistoryEvent{Op: c.op, Path: c.path, Revision: r.revision, Number: pb.FirstNumberIn(r.index) + uint64(i), Act: c.act}
+		e.Time = state.StampOf(time.Now().Add(-c.age))
 		if c.value != nil {
 			e.Old = r.written[c.path]
 			r.written[c.path] = &pb.PastNode{
@@ -155,7 +168,7 @@ func (r *rig) give(s Save, changes ...change) {
 // copyOf shares the contents.
 func copyOf(events []*pb.HistoryEvent) (copies []*pb.HistoryEvent) {
 	for _, e := range events {
-		c := &pb.HistoryEvent{Op: e.Op, Path: e.Path, Revision: e.Revision, Number: e.Number, Time: e.Time}
+		c := &pb.HistoryEvent{Op: e.Op, Path: e.Path, Revision: e.Revision, Number: e.Number, Time: e.Time, Act: e.Act}
 		if n := e.Old; n != nil {
 			c.Old = &pb.PastNode{Generation: n.Generation, HasContents: true, Contents: n.Contents, Size: n.Size, Checksum: n.Checksum}
 		}

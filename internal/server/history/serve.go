@@ -40,7 +40,7 @@ func (h *History) serve(ctx context.Context, call *pb.HistoryCall) (reply *pb.Hi
 		reply.Index, reply.Error = h.cell.Locate()
 	case call.Act != nil:
 		reply.Error = h.propose(ctx, call.Act)
-	case !h.await(ctx, func() bool { return h.files.isLoaded }):
+	case !h.await(ctx, func() bool { return h.files.isLoaded || call.Status }) || !h.snapshot().isLoaded: // a call for its status never waits
 		err = overloaded("this replica has yet to load its history")
 	case call.Status:
 		reply.IsCopying = h.IsCopying()
@@ -220,46 +220,4 @@ func (h *History) log(ctx context.Context, act *pb.Act) (at pb.Position, err err
 		}
 	}
 	return at, overloaded("the master has yet to commit it")
-}
-
-// purge answers once a majority has erased the contents, and so have all the others that answer.
-func (h *History) purge(ctx context.Context, q *pb.HistoryQuery, who *pb.Principal) (*pb.HistoryPage, error) {
-	if who.GetRole() != pb.Principal_ADMIN { // mutant:H2-purge-admin
-		return nil, pb.Errorf(pb.Code_PERMISSION, "%s may not purge the history: only administrators may", who.GetName())
-	}
-	at, err := h.log(ctx, &pb.Act{Id: q.Purge, Principal: who.Name, Purge: q.Path})
-	if err != nil {
-		return nil, err
-	}
-	peers, _ := h.cell.Peers()
-	settled := make(chan error, len(peers))
-	for _, peer := range peers {
-		go func() {
-			_, err := h.cell.Call(ctx, peer, &pb.HistoryCall{Settle: at.Proto()})
-			settled <- err
-		}()
-	}
-	done := 0
-	err = h.settle(ctx, at)
-	for range peers {
-		if <-settled == nil {
-			done++
-		}
-	}
-	if err != nil || 2*(done+1) <= len(peers)+1 {
-		return nil, errUnsettled
-	}
-	return &pb.HistoryPage{Through: at.Proto()}, nil
-}
-
-var errUnsettled = overloaded("the purge has begun, but a majority of the replicas have yet to finish it")
-
-func (h *History) settle(ctx context.Context, at pb.Position) error {
-	isErased := func() bool {
-		return slices.ContainsFunc(h.files.purges[:h.erased], func(p purge) bool { return p.at == at })
-	}
-	if !h.hurry(ctx, isErased) {
-		return errUnsettled
-	}
-	return nil
 }

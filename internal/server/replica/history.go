@@ -190,3 +190,9 @@ func (c historyCell) HasIssued(revision uint64) (hasIssued bool) {
 	c.r.inputs.ask(func(clock.Instant) { hasIssued = c.r.node.HasIssued(revision) })
 	return hasIssued
 }
+
+func (c historyCell) Voters() (others []string, isVoter bool) {
+	c.r.inputs.ask(func(clock.Instant) { others = c.r.node.ActiveVoters() })
+	isVoter = slices.Contains(others, c.r.cfg.Name)
+	return slices.DeleteFunc(others, func(name string) bool { return name == c.r.cfg.Name }), isVoter
+}

@@ -1,0 +1,13 @@
+# A busy tenant erased a quiet subtree's history
+
+**Found by** an independent test of the history.
+
+**How it showed.** With `--history-size 4`, 190,000 writes a second in 5,000 directories had the two events of a quiet subtree dropped within 10 s.
+
+**Cause.** The keeper trimmed until the history was under seven eighths, which the recorder never let it be. So it never merged. Files with nothing but their trims filled the room, and the oldest files were then dropped whole. Purges and expiry waited too.
+
+**Fix.** It trims in one pass, and then gives its other steps a turn. Before it drops a file it merges, and trims files that are hardly worth it.
+
+**Test.** `TestAFloodThatOutrunsTheKeeperCostsAQuietSubtreeNothing`. A flood at a fixed rate did not show the bug: the test must refill the room as soon as it is made.
+
+**Cost.** None that was measured.
