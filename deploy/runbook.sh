@@ -236,10 +236,22 @@ best_of() {
 install_replica() {
   is_stopped $1 && send_program $1 && send_certs $1 && send_config $1 && on $1 "$AS_REPLICA init $PLAN" && enable_unit $1 bastion-replica
 }
-replace_disk() { # MACHINE; sets its data aside, on the disk that it is on, and starts it on an empty directory
+may_empty() { # MACHINE [--doubted]; fails unless the cell can do without its data, and can then refill it
+  local shown=$(bastion status --cell $(addresses)) state refusal
+  state=$(awk -v name=$1 '$1 == name { print $3; exit }' <<<$shown)
+  if [[ $state == full ]]
+  then refusal="its disk is full, and data that is set aside stays on that disk: make room there, or replace the replica"
+  elif [[ $shown != "cell $CELL: master "* ]]
+  then [[ $2 == --doubted ]] || refusal="$CELL has no master to refill it; if you must vouch, and doubt this disk, add --doubted"
+  elif [[ $shown == *"cannot take another failure"* && ! $state =~ ^(unreachable|unproven|refused|halted)$ ]]
+  then refusal="the cell cannot spare it: first mend the replicas that have failed"
+  fi
+  [[ -z $refusal ]] || { echo "$1 has not been changed, since $refusal" >&2; false; }
+}
+replace_disk() { # MACHINE [--doubted]; sets its data aside, on the disk that it is on, and starts it on an empty directory
   local data
   [[ $(setting $1 replica cell-name) == "$CELL" ]] || { echo "the cell of $1 is not $CELL" >&2; return 1; }
-  data=$(data_of $1) &&
+  data=$(data_of $1) && may_empty "$@" &&
     on $1 "cd /var/lib/bastion && dir=\$(realpath -e $data) && bad=bad.$(date +%s) || exit
       ! mountpoint -q \$dir || { echo \"\$dir is a whole disk: stop the replica, mount an empty one there for the user bastion, and start it\" >&2; exit 1; }
       systemctl stop bastion-replica && if test -L $data -o $data != ${data%%/*}

@@ -32,7 +32,10 @@ func (g *globals) quotaSet() *cobra.Command {
 		Example: `  bastion quota set '*' --sessions 1000 --writes 100    # the default
   bastion quota set indexer                             # back to the default`,
 		Args: argCount(1, 1),
-		RunE: func(_ *cobra.Command, args []string) error {
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if err := refuseZeroLimits(cmd); err != nil {
+				return err
+			}
 			_, err := once(g.conn, func(ctx context.Context, c *bastion.Client) (any, error) { return nil, c.SetQuota(ctx, args[0], q) })
 			return err
 		},
@@ -45,6 +48,16 @@ func (g *globals) quotaSet() *cobra.Command {
 	flags.Uint64Var(&q.Interests, "interests", 0, "at most `N` names cached or watched")
 	flags.Uint64Var(&q.Writes, "writes", 0, "at most `N` changes and lock requests a second")
 	return cmd
+}
+
+// refuseZeroLimits is needed because the cell takes zero for no limit, which is the opposite of what was typed.
+func refuseZeroLimits(cmd *cobra.Command) error {
+	for _, name := range []string{"bytes", "files", "sessions", "interests", "writes"} {
+		if f := cmd.Flags().Lookup(name); f.Changed && f.Value.String() == "0" {
+			return fmt.Errorf("--%s must be at least 1, so the quota has not been changed; give 1 for the lowest limit, or leave the flag out to lift it", name)
+		}
+	}
+	return nil
 }
 
 // A quotaUse is how much of a limit is used. A limit of zero is none.

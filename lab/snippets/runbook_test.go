@@ -25,10 +25,22 @@ var scenes = map[string]struct{ before, after string }{
 		bastion --certs certs/scheduler lock /scheduler/leader -- sh -c 'echo $BASTION_SEQUENCER >new; mv new sequencer; exec sleep 600' >&- 2>&- &
 		holder=$!
 		until [[ -e sequencer ]]; do kill -0 $holder; sleep 0.1; done`},
-	"Add a proxy":       {after: `bastion get /scheduler/greeting --certs certs/scheduler --pin --cell ${IP[p1]}:7400`},
+	"Add a proxy":       {`ZONE[p1]=east`, `[[ $(setting p1 proxy zone) == east ]]; bastion get /scheduler/greeting --certs certs/scheduler --pin --cell ${IP[p1]}:7400`},
 	"Upgrade":           {`cat machines/*/*.pid >pids`, `[[ -z $(cat machines/*/*.pid | grep -xFf pids) ]];` + holderIsWell},
 	"Finish an upgrade": {after: `bastion status | grep "^cell version";` + holderIsWell},
-	"Replace a disk":    {after: `bastion handover r2;` + holderIsWell},
+	"Replace a disk": {`
+		status_is() { until [[ $(bastion status) == *"$1"* ]]; do sleep 0.1; done; }
+		bastion handover r1
+		for r in r4 r5; do on $r 'systemctl stop bastion-replica'; done
+		status_is "cannot take another failure"
+		if replace_disk r2; then false; fi; [[ -z $(ls machines/${IP[r2]}/var/lib/bastion | grep ^bad) ]]
+		may_empty r4
+		on r3 'systemctl stop bastion-replica'
+		status_is "no master"
+		if replace_disk r3; then false; fi; [[ -z $(ls machines/${IP[r3]}/var/lib/bastion | grep ^bad) ]]
+		may_empty r3 --doubted
+		for r in r3 r4 r5; do on $r 'systemctl start bastion-replica'; done
+		status_is "2 more failures"`, `bastion handover r2;` + holderIsWell},
 	"Replace a replica": {after: `
 		bastion handover r6; [[ $(bastion status | grep -v '^refused: a process runs as r5 on the data directory of a member that was removed') != *r5* ]]
 		[[ -d machines/${IP[r5]} && ! -e machines/${IP[r5]}/bastion-replica.pid ]]
