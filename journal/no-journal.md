@@ -1,5 +1,7 @@
 # File systems without a journal
 
+**Partly superseded:** such a file system is now [refused by default](bugs/mount-without-a-journal-destroyed-the-data.md). What follows still runs under `--allow-no-journal`.
+
 ## The problem
 
 ext4 without a journal counts a block as clean once it has failed to write it. [A start made and removed a file](bugs/failed-sync-of-names-without-a-journal.md) to have a folder written again, which is sure only for a folder of one block.

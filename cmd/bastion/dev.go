@@ -39,6 +39,9 @@ the same directory finds the data again.`,
 					cfg.ServeFlags = append(cfg.ServeFlags, "--"+f.Name, f.Value.String())
 				}
 			})
+			if fromEnvironment(allowNoJournalFlag).text == "" { // its data is only for trials
+				cfg.ServeFlags = append(cfg.ServeFlags, "--"+allowNoJournalFlag)
+			}
 			cfg.Logger = g.out.logger()
 			return devcell.Run(untilStopped(), cfg, g.out.printManifest)
 		},

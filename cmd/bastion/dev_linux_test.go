@@ -184,3 +184,11 @@ func TestDevStartsItsProxiesOnceTheCellIsUp(t *testing.T) {
 		return err
 	}))
 }
+
+func TestDevRunsOnAnyFileSystem(t *testing.T) {
+	t.Setenv("BASTION_ALLOW_NO_JOURNAL", "")
+	c := startCell(t, "--replicas=1")
+	if argv := c.Processes[0].Argv; !slices.Contains(argv, "--allow-no-journal") {
+		t.Errorf("it runs %q", argv)
+	}
+}

@@ -29,6 +29,9 @@ const timeout = 45 * time.Second
 // TestMain puts this binary on PATH as bastion, so the tests run real processes.
 func TestMain(m *testing.M) {
 	os.Setenv("GORACE", "atexit_sleep_ms=0 halt_on_error=1")
+	if filepath.Base(os.Args[0]) != "bastion" {
+		os.Setenv("BASTION_ALLOW_NO_JOURNAL", "true") // the temporary directory may be on any file system
+	}
 	if os.Getenv("BASTION_CGROUP") == "" {
 		os.Setenv("BASTION_CGROUP", "off") // so that the tests of signals mean the same everywhere; see withCgroup
 	}

@@ -20,6 +20,7 @@ func TestScripts(t *testing.T) {
 		Dir: "testdata",
 		Setup: func(env *testscript.Env) error {
 			env.Setenv("BASTION_CELL", c.Cell)
+			env.Setenv("BASTION_ALLOW_NO_JOURNAL", "true")
 			env.Setenv("PROXY", c.Processes[3].Addr)
 			env.Setenv("RUNNING", c.Processes[0].Data)
 			env.Setenv("NOBODY", loopback(c.port+97))

@@ -43,6 +43,7 @@ func identityFlags(cmd *cobra.Command, cfg *replica.Config) {
 	flags.Var((*members)(&cfg.Members), "members", "every replica of the cell")
 	flags.StringVar(&cfg.Dir, "data", "", "this replica's data `directory`")
 	require(cmd, "cell-name", "name", "members", "data")
+	requireJournal(cmd, &cfg.Dir)
 }
 
 // foundingFlags are for init and restore. consensus.FoundOptions says what each gains, why it is off, and when to turn it on.

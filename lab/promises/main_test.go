@@ -55,6 +55,7 @@ func TestMain(m *testing.M) {
 }
 
 func buildAndRun(m *testing.M) error {
+	os.Setenv("BASTION_ALLOW_NO_JOURNAL", "true") // the temporary directory may be on any file system
 	dir, err := os.MkdirTemp("", "bastion-promises")
 	if err != nil {
 		return err

@@ -64,6 +64,34 @@ func TestLoadThroughPowerCuts(t *testing.T) {
 	}
 }
 
+func TestPowerCutsAreNotRiskedOnAFileSystemWithoutAJournal(t *testing.T) {
+	if *powerRounds == 0 {
+		t.Skip("this mounts file systems: run make power-test")
+	}
+	c := planCell(t, setup{})
+	r := c.replicas[0]
+	bare, journalled := newDisk(t, filepath.Join(t.TempDir(), "bare"), "-O", "^has_journal"), newDisk(t, r.data)
+	wantRefused := func(args ...string) {
+		t.Helper()
+		if out := command(t, slices.Concat(args, c.identity(r), []string{"--allow-no-journal=false"})...).exits(t, 2); !strings.Contains(out.stderr, "tune2fs") {
+			t.Errorf("%s says %q", args[0], out.stderr)
+		}
+	}
+	r.data = filepath.Join(bare.dir, "not", "yet")
+	wantRefused("init")
+	wantRefused("serve")
+	wantRefused("restore", "../../internal/test/compat/testdata/released/13a468f2.backup", "--as-copy", "--incarnation", "1")
+	if _, err := os.Stat(filepath.Dir(r.data)); err == nil {
+		t.Error("a directory has been made")
+	}
+
+	r.data = filepath.Join(journalled.dir, "data")
+	command(t, slices.Concat([]string{"init", "--allow-no-journal=false"}, c.identity(r))...).exits(t, 0)
+	must(t, os.RemoveAll(filepath.Join(r.data, "raft-log")))
+	must(t, os.Symlink(bare.dir, filepath.Join(r.data, "raft-log")))
+	wantRefused("serve")
+}
+
 func TestPowerCutsLeaveAFileSystemWithoutAJournalUntouchedUntilItIsChecked(t *testing.T) {
 	if *powerRounds == 0 {
 		t.Skip("this mounts file systems: run make power-test")

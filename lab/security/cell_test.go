@@ -36,6 +36,7 @@ func TestMain(m *testing.M) {
 		beHostile(name, os.Args[1], os.Args[2], os.Args[3])
 		return
 	}
+	os.Setenv("BASTION_ALLOW_NO_JOURNAL", "true") // the temporary directory may be on any file system
 	dir = must(os.MkdirTemp("", "bastion-security-"))
 	defer os.RemoveAll(dir)
 	build := exec.Command("go", "build", "-o", dir, "./cmd/bastion")

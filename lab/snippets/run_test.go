@@ -41,6 +41,7 @@ func TestMain(m *testing.M) {
 		poisonLogs(os.Args[1:])
 		return
 	}
+	os.Setenv("BASTION_ALLOW_NO_JOURNAL", "true") // the temporary directory may be on any file system
 	var err error
 	if bin, err = os.MkdirTemp("", "bastion-snippets-"); err != nil {
 		log.Fatal(err)

@@ -45,7 +45,9 @@ func (f *supervisor) start(p *Process) error {
 	defer log.Close()
 	c.cmd.Stdout, c.cmd.Stderr, c.cmd.SysProcAttr = log, log, childAttributes()
 	// Settings that are meant for another cell, such as BASTION_CERTS, must not reach this one.
-	c.cmd.Env = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "BASTION_") })
+	c.cmd.Env = slices.DeleteFunc(os.Environ(), func(v string) bool {
+		return strings.HasPrefix(v, "BASTION_") && !strings.HasPrefix(v, "BASTION_ALLOW_NO_JOURNAL=") // which is about this machine
+	})
 	if err := c.cmd.Start(); err != nil {
 		return err
 	}

@@ -54,7 +54,7 @@ func (s *Server) start() error {
 	cmd, p := Command(s.argv), &process{gone: make(chan struct{})}
 	cmd.Stdout, cmd.Stderr = log, log
 	// Servers are killed, so the exit status by which the race detector tells of a race would never be seen.
-	cmd.Env = append(os.Environ(), "GORACE="+os.Getenv("GORACE")+" halt_on_error=1")
+	cmd.Env = append(cmd.Env, "GORACE="+os.Getenv("GORACE")+" halt_on_error=1")
 	if s.ownGroup {
 		cmd.SysProcAttr.Credential = &syscall.Credential{Uid: uint32(os.Geteuid()), Gid: groupOf(s.Addr.Addr()), NoSetGroups: true}
 	}

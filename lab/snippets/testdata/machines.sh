@@ -6,7 +6,7 @@ moved() { sed -E "\\#$ROOT#!s#(^|[ =>])/(etc|var|usr)/#\1$ROOT/\2/#g"; }
 ssh() (
 	export ROOT=$MACHINES/${1#root@}
 	unset "${!BASTION_@}"
-	export BASTION_WITNESS_DIR=$MEMORY/${1#root@}
+	export BASTION_ALLOW_NO_JOURNAL=true BASTION_WITNESS_DIR=$MEMORY/${1#root@}
 	[[ -d $ROOT/usr ]] || mkdir -p "$ROOT"/{etc/systemd/system/multi-user.target.wants,usr/local/bin}
 	cd "$ROOT"
 	PATH=$ROOT/usr/local/bin:$PATH bash -c "$(moved <<<"$2")" || return
