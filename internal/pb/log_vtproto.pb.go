@@ -1641,6 +1641,18 @@ func (m *NodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
+	if m.Shrunk {
+		i--
+		if m.Shrunk {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.Stage != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Stage))
@@ -2629,6 +2641,9 @@ func (m *NodeRecord) SizeVT() (n int) {
 	}
 	if m.Stage != 0 {
 		n += 10
+	}
+	if m.Shrunk {
+		n += 3
 	}
 	if m.Zk != nil {
 		l = m.Zk.SizeVT()
@@ -7054,6 +7069,26 @@ func (m *NodeRecord) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Stage = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Shrunk", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Shrunk = bool(v != 0)
 		case 48:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Zk", wireType)

@@ -135,8 +135,9 @@ func (p *sessionMemory) refuseChange(st *state.View, sess *state.Session, comman
 	}
 	command.BriefError = true
 	long := func(op *pb.Op) bool { return max(len(op.Path), len(op.IfHeld.GetPath())) > shortPath }
-	hasShortResult := c.Acquire == nil && !slices.ContainsFunc(c.Txn.GetOps(), long) && c.Txn.CountResults() <= 1
-	hasLongZKResults := state.ZKResultBytes(c.Zk) > 2*shortPath
+	hasLongError := expected.failure != nil && slices.ContainsFunc(c.Txn.GetOps(), long)
+	hasShortResult := c.Acquire == nil && !hasLongError && c.Txn.CountResults() <= 1
+	keepsLongZKResults := state.HasLongZKResults(c.Zk) && !st.MayForgetZKResults(c.Zk)
 	switch needsBar := p.lacksLane(used, sess, c, expected.frees) || p.lacksCancellation(used, sess, c, expected.frees); {
 	case needsBar && passing:
 		return nil, short.errWait
@@ -146,7 +147,7 @@ func (p *sessionMemory) refuseChange(st *state.View, sess *state.Session, comman
 	case needsBar:
 		command.NoNewLane = true
 		return short.errFull, nil
-	case (expected.frees || hasShortResult) && !hasLongZKResults:
+	case (expected.frees || hasShortResult) && !keepsLongZKResults:
 	case passing:
 		return nil, short.errWait
 	default:

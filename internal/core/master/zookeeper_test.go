@@ -311,3 +311,23 @@ func TestASessionKeepsANote(t *testing.T) {
 		t.Fatalf("an attach gets %v", reply)
 	}
 }
+
+func TestPrincipalThatHasUsedItsShareMayStillDeleteAndOverwrite(t *testing.T) {
+	z := newZKRig(t)
+	z.master.RaiseVersion(state.FreeingVersion)
+	z.until("the rise", func() bool { return z.state.Version() == state.FreeingVersion })
+	var deletions []*pb.ZKOp
+	for i := range 20 {
+		path := fmt.Sprint("/", i)
+		z.change(z.call(zkCreate(path, pb.ZKOp_PERSISTENT, nil)))
+		deletions = append(deletions, &pb.ZKOp{Kind: pb.ZKOp_DELETE, Path: path, Version: -1, WithNext: i < 19})
+	}
+	overwrite := txn(&pb.Op{Kind: pb.Op_WRITE, Path: "/" + strings.Repeat("n", 200)})
+	z.must(z.admin, overwrite)
+	z.master.SetSpace(master.Space{Cap: state.Footprint{Memory: 1}})
+	if reply := z.change(z.call(deletions...)); reply.Error != nil || z.state.FindsZKNode(z.state.Session(z.session), z.call(deletions...)) {
+		t.Errorf("the nodes are still there: %v", reply)
+	}
+	delete(z.changes, z.admin) // for lane 0
+	z.must(z.admin, overwrite)
+}

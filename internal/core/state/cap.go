@@ -4,7 +4,7 @@ package state
 // The master chooses it from what the replicas have, and puts it in each entry. So every
 // replica refuses the same changes, and a refusal is remembered like any other result.
 //
-// The cap refuses only what would add to the footprint. Beyond it lies a reserve, up to an eighth
+// The cap refuses only what would add to the footprint: see freeing.go. Beyond it lies a reserve, up to an eighth
 // as large, so that whoever fills the cell cannot stop the others:
 //
 //   - A principal may make any change that leaves it with no more than is left of the reserve.
@@ -108,16 +108,21 @@ func (d *draft) checkCap() *pb.Error {
 		changed.count(e.path, e.next, by, +1)
 		changed.count(e.path, e.old, by, -1)
 	}
-	if err := d.checkGrowth(limit, &changed); err != nil {
-		return err
-	}
 	cell := d.drafter.cellFootprints()
 	after := cell.total()
 	after.add(changed.total(), +1)
-	if d.state.meta.version < ownGrowthVersion || limit.excess(after) == (Footprint{}) {
+	over := limit.excess(after)
+	if d.state.meta.version >= FreeingVersion && d.onlyFrees() {
+		d.keepFootprints(over)
 		return nil
 	}
-	return d.checkBorrowing(limit, limit.excess(after))
+	if err := d.checkGrowth(limit, &changed); err != nil {
+		return err
+	}
+	if d.state.meta.version < ownGrowthVersion || over == (Footprint{}) {
+		return nil
+	}
+	return d.checkBorrowing(limit, over)
 }
 
 // excess takes f for a cap, and returns how far a footprint is over it.

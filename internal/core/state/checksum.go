@@ -140,7 +140,7 @@ func (h checksum) reply(r *pb.Reply) checksum {
 
 // computeSum covers the contents by their own checksum, so it is the same wherever they are.
 func (n *node) computeSum(path string) uint64 {
-	size := cmp.Or(int(n.count), len(n.contents)) // or a directory's children
+	size := cmp.Or(int(n.counted()), len(n.contents)) // or a directory's children
 	h := nodeChecksum.text(path).flags(n.dir).number(uint64(size)).number(n.owner)
 	h = h.number(n.instance).number(n.generation).number(n.aclGeneration).number(n.listing).number(n.checksum)
 	if !sameACL(n.acl, nil) {
@@ -157,6 +157,9 @@ func (n *node) computeSum(path string) uint64 {
 	}
 	if n.stage != 0 {
 		h = h.number(n.stage)
+	}
+	if n.isShrunk() {
+		h = h.flags(true)
 	}
 	return h.text(n.writer.name).end()
 }

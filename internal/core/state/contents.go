@@ -88,7 +88,7 @@ func (cs *ContentStore) setContents(n *node, path string, contents []byte) {
 	}
 }
 
-func (n *node) isExternal() bool { return n != nil && !n.dir && n.count > 0 }
+func (n *node) isExternal() bool { return n != nil && !n.dir && n.counted() > 0 }
 func (n *node) spilled() bool    { return n.isExternal() && n.contents == "" }
 
 // markEdit marks the records that an edit has changed. It takes the item that the edit has left, or nil.

@@ -120,7 +120,7 @@ func (p *feedPager) listsChildren(path string) bool {
 	if n == nil || !p.mayRead(n.readers()) { // mutant:A1-feed-next
 		return false
 	}
-	return n.count > 0 || n.childCount() > 0 // the mount has children of both kinds
+	return n.counted() > 0 || n.childCount() > 0 // the mount has children of both kinds
 }
 
 // endBeforeChildrenOf ends the page where a node's children would be, and reports whether anything may be left for the next.

@@ -56,14 +56,14 @@ func (n *node) footprint(path string, by reckoning) Footprint {
 	f := Footprint{Disk: names + len(n.writer.name) + size, Memory: names}
 	if _, isList := listName(path); isList {
 		f.Memory += listExpansion * size
-	} else if size <= inlineBytes {
+	} else if !n.isChargedToDisk() {
 		f.Memory += size
 	}
 	if by == looseReckoning {
 		return Footprint{f.Disk + looseOverhead, f.Memory + looseOverhead + len(n.writer.name)}
 	}
 	f.add(Footprint{recordOverhead, itemOverhead}, +1)
-	if size > inlineBytes {
+	if n.isChargedToDisk() {
 		f.Disk += contentsOverhead + min(len(path), longLockPath) // a lock's key is then a third
 	}
 	if n.zk != nil {

@@ -113,7 +113,9 @@ func (sess *Session) Lanes() int { return len(sess.lanes) }
 var unusedLane = &pb.Reply{Error: errSuperseded}
 
 // isUnused also knows the copies of unusedLane that were read back from a record.
-func isUnused(lane *pb.Reply) bool { return lane.Error.GetCode() == errSuperseded.Code }
+func isUnused(lane *pb.Reply) bool {
+	return lane.Error.GetCode() == errSuperseded.Code && lane.Zk == nil
+}
 
 func lanePageKey(token uint64, page int) string {
 	return sessionKey(token) + string([]byte{byte(page)})

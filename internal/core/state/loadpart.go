@@ -155,6 +155,9 @@ func nodeOf(r *pb.NodeRecord, accounts *AccountTable) node {
 		listing: r.Listing, count: uint32(r.Children) + r.ExternalSize, checksum: r.Checksum, writer: accounts.account(r.Writer),
 		stamps: stamps{stamp(r.Created), stamp(r.Modified)}, zk: znodeOf(r.Zk), stage: r.Stage,
 	}
+	if r.Shrunk {
+		n.count |= shrunkMark
+	}
 	if r.Author != nil {
 		n.author = accounts.account(*r.Author)
 	}

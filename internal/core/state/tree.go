@@ -17,7 +17,7 @@ const rootRevision = 1
 type node struct {
 	dir    bool
 	seal   seal     // set as it enters the tree
-	count  uint32   // of a directory's children, or of the bytes of contents that have a record of their own
+	count  uint32   // of a directory's children, or of the bytes of contents that have a record of their own; with shrunkMark
 	owner  uint64   // the token of an ephemeral file's session
 	acl    *pb.ACL  // shared with other nodes; nil if all its names are empty
 	writer *account // which it is charged to
@@ -61,7 +61,7 @@ func (n *node) size() int {
 		return 0
 	}
 	if n.isExternal() {
-		return int(n.count)
+		return int(n.counted())
 	}
 	return len(n.contents)
 }
@@ -187,16 +187,16 @@ func (n *node) recordIn(r *pb.NodeRecord) *pb.NodeRecord {
 	*r = pb.NodeRecord{
 		Dir: n.dir, Owner: n.owner, Instance: n.instance, Generation: n.generation, AclGeneration: n.aclGeneration,
 		Listing: n.listing, Checksum: n.checksum, Acl: n.acl, Writer: n.writer.name,
-		Created: uint64(n.created), Modified: uint64(n.modified), Stage: n.stage,
+		Created: uint64(n.created), Modified: uint64(n.modified), Stage: n.stage, Shrunk: n.isShrunk(),
 	}
 	if n.author != nil {
 		r.Author = &n.author.name
 	}
 	r.Zk = n.zk.record()
 	if n.isExternal() {
-		r.ExternalSize = n.count
+		r.ExternalSize = n.counted()
 	} else {
-		r.Children, r.Contents = uint64(n.count), n.sharedContents()
+		r.Children, r.Contents = uint64(n.counted()), n.sharedContents()
 	}
 	return r
 }

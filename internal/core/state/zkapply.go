@@ -124,8 +124,13 @@ func (s *State) concludeZK(sess *Session, c *pb.Command, out *Outcome) {
 	}
 	zk.Zxid = s.meta.zkRevision
 	zk.Checksum = zk.ComputeChecksum()
+	remembered := out.Reply
+	if c.BriefError && out.Reply.Error == nil && HasLongZKResults(c.Change.Zk) && s.MayForgetZKResults(c.Change.Zk) {
+		remembered = &pb.Reply{Id: c.Request, Fingerprint: c.Change.Fingerprint, Error: errResultsForgotten}
+		remembered.Zk = &pb.ZKReply{Attachment: zk.Attachment, Results: sess.withNote(nil)}
+	}
 	if out.Reply.Error == nil || !attaches { // the lane is still the earlier connection's
-		s.Sessions.finish(sess, c, out.Reply)
+		s.Sessions.finish(sess, c, remembered)
 	}
 }
 

@@ -52,7 +52,7 @@ func (n *node) childCount() uint32 {
 	if n.zk != nil {
 		return uint32(n.zk.children)
 	}
-	return n.count
+	return n.counted()
 }
 
 const (

@@ -26,6 +26,7 @@ type zkCell struct {
 	t       testing.TB
 	now     time.Time
 	version uint32
+	cap     *pb.Footprint
 
 	bornAt         time.Time // when its age was zero
 	wallClockError time.Duration
@@ -49,7 +50,7 @@ func newZKCellAt(t testing.TB, version uint32) *zkConn {
 }
 
 func (z *zkCell) log(c *pb.Command) Outcome {
-	b := &pb.Batch{Version: z.version, Epoch: z.Epoch(0), Time: StampOf(z.now.Add(z.wallClockError)), Commands: []*pb.Command{c}}
+	b := &pb.Batch{Version: z.version, Cap: z.cap, Epoch: z.Epoch(0), Time: StampOf(z.now.Add(z.wallClockError)), Commands: []*pb.Command{c}}
 	if z.version >= AgeVersion {
 		z.bornAt = cmp.Or(z.bornAt, z.now.Add(-time.Millisecond))
 		b.Age = uint64(z.now.Sub(z.bornAt).Milliseconds())

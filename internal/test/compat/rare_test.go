@@ -57,6 +57,9 @@ func (g *generator) exerciseRareRules() {
 		carol.tradeOverTheCap(g.open(&pb.Principal{Name: "dave"}), root)
 		root.lockALongPath()
 	}
+	if g.version >= state.FreeingVersion {
+		root.shrinkOverTheCap()
+	}
 	if g.version >= state.TrimLanesVersion {
 		g.open(principals[0]).haveLanesTrimmed()
 	}
@@ -168,6 +171,18 @@ func (a testSession) tradeOverTheCap(other, root testSession) {
 			c.Invalidated = a.state.Touches(c)
 			a.propose(&pb.Batch{Cap: limit, Commands: []*pb.Command{c}})
 		}
+	}
+}
+
+// shrinkOverTheCap makes a large file small, and then a counter, in a cell that is over its cap on memory.
+func (a testSession) shrinkOverTheCap() {
+	const path = "/rare/shrunk"
+	a.do(txnOf(&pb.Op{Kind: pb.Op_WRITE, Path: path, Contents: make([]byte, 300)}))
+	for _, contents := range [][]byte{make([]byte, 200), []byte("12")} {
+		a.request++
+		c := &pb.Command{Session: a.sess.Token, Request: a.request, Change: txnOf(&pb.Op{Kind: pb.Op_WRITE, Path: path, Contents: contents})}
+		c.Invalidated = a.state.Touches(c)
+		a.propose(&pb.Batch{Cap: &pb.Footprint{Memory: 1}, Commands: []*pb.Command{c}})
 	}
 }
 
