@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Checks the models: lease.pml, session.pml, timekeepers.pml, job.pml, cache.pml, wide.pml, notice.pml, stages.pml, shards.pml, rights.pml and zookeeper.pml with Spin, and identity/ and effects/ with their own checkers.
+# Checks the models: lease.pml, session.pml, extension.pml, timekeepers.pml, job.pml, cache.pml, wide.pml, notice.pml, stages.pml, shards.pml, rights.pml and zookeeper.pml with Spin, and identity/ and effects/ with their own checkers.
 #
 #   check.sh                 the quick, reach and broken runs of runs.txt
 #   check.sh TIER            the runs of one tier, such as deep
@@ -40,6 +40,7 @@ check_effects() {
 
 check_lease() { check_with_spin "$@"; }
 check_session() { check_with_spin "$@"; }
+check_extension() { check_with_spin "$@"; }
 check_timekeepers() { check_with_spin "$@"; }
 check_notice() { check_with_spin "$@"; }
 check_rights() { check_with_spin "$@"; }
