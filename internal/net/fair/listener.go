@@ -65,6 +65,8 @@ type Conn struct {
 	mu     sync.Mutex
 	slot   *Allocation
 	expiry *time.Timer // nil once it has been admitted
+
+	farewell atomic.Pointer[[]byte]
 }
 
 // ConnOf returns the Conn that nc is or wraps, or nil. Wrappers have a NetConn method, as tls.Conn does.
@@ -164,4 +166,12 @@ func (c *Conn) Close() error {
 	return err
 }
 
-func (c *Conn) drop() { _ = c.Close() } // it fails only if closed already
+// SetFarewell gives a few bytes to send if the connection loses its place, or nil for none. Set nil before anything is written.
+func (c *Conn) SetFarewell(bytes *[]byte) { c.farewell.Store(bytes) }
+
+func (c *Conn) drop() {
+	if bytes := c.farewell.Swap(nil); bytes != nil {
+		_, _ = c.Write(*bytes) // the socket's buffer is empty, so this does not wait
+	}
+	_ = c.Close() // it fails only if closed already
+}

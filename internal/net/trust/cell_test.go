@@ -102,12 +102,18 @@ func (s *server) logged(text string) func() bool {
 
 // serve answers each caller with a line, and then waits for it to hang up.
 func (c cell) serve(name string) *server {
+	return c.serveAt(name, trust.Port{}, func(l net.Listener) net.Listener { return l })
+}
+
+// serveAt is serve at a given kind of port, with a listener under TLS.
+func (c cell) serveAt(name string, port trust.Port, under func(net.Listener) net.Listener) *server {
 	creds := c.load("proxy", name)
 	tcp, err := net.Listen("tcp", "127.0.0.1:0")
 	must(c.t, err)
 	s := &server{addr: tcp.Addr().String(), creds: creds}
 	log := slog.New(slog.NewTextHandler(s, nil))
-	l := creds.Listener(tcp, trust.Port{Log: log})
+	port.Log = log
+	l := creds.Listener(under(tcp), port)
 	s.port = l
 	var running sync.WaitGroup
 	running.Go(func() { creds.Watch(c.t.Context(), log) })

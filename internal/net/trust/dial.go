@@ -27,11 +27,14 @@ func (c *Credentials) ClientDialer(dial Dialer) Dialer {
 	return func(ctx context.Context, addr string) (net.Conn, error) {
 		b, _ := c.current()
 		cfg := b.config()
-		cfg.ClientSessionCache = tickets.under(b, time.Now())
+		offer := &ticketOffer{ClientSessionCache: tickets.under(b, time.Now())}
+		cfg.ClientSessionCache = offer
 		cfg.CurvePreferences = []tls.CurveID{tls.X25519} // ML-KEM would add nearly half to a crowd's cost
 		conn, peer, err := b.dial(ctx, dial, addr, cfg)
 		if err == nil {
 			c.addClientConn(conn.(*tls.Conn), peer, b)
+		} else {
+			offer.failed(err)
 		}
 		return conn, err
 	}
@@ -127,6 +130,9 @@ func IsUntrusted(err error) bool {
 	return ok
 }
 
+// errCrowded is what a server means by the alert internal_error: see crowdedAlert.
+var errCrowded = pb.Errorf(pb.Code_OVERLOADED, "it has too many handshakes waiting")
+
 // Explain says what to do about an error from the start of a connection. In TLS
 // 1.3 a caller hears that its certificate was refused only when it first reads.
 func Explain(err error) error {
@@ -135,6 +141,9 @@ func Explain(err error) error {
 	}
 	if alert, ok := errors.AsType[*net.OpError](err); ok && alert.Op == "remote error" && strings.Contains(alert.Err.Error(), "certificate") {
 		return pb.Errorf(pb.Code_PERMISSION, "it refused our certificate (%v); its log says why", alert.Err)
+	}
+	if alert, ok := errors.AsType[*net.OpError](err); ok && alert.Op == "remote error" && strings.Contains(alert.Err.Error(), "internal error") {
+		return errCrowded
 	}
 	if alert, ok := errors.AsType[*net.OpError](err); ok && strings.Contains(alert.Err.Error(), "no application protocol") {
 		return fmt.Errorf("this may be an HTTP port; give the one for clients, which is in the server's --members or --listen (%w)", err)

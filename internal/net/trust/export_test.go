@@ -32,6 +32,9 @@ func (c *Credentials) RevokedNow() []string {
 	return slices.Sorted(maps.Keys(b.revoked))
 }
 
+// FewHandshakes is how many a listener makes in a second for clients that it cannot take.
+const FewHandshakes = fewHandshakes
+
 // Crowd takes, for good, every place in which a listener's clients compute.
 func Crowd(l net.Listener) {
 	for range max(1, runtime.GOMAXPROCS(0)/4) {

@@ -23,6 +23,8 @@ const (
 	// largeHello is over twice the usual size. Package tls keeps a hello, parsed, until
 	// the handshake ends, and one that is made of tiny items then takes ten times its size.
 	largeHello = 5 << 10
+	// ticketExtension is TLS's pre_shared_key.
+	ticketExtension = 41
 )
 
 // A Port says how a listener treats its callers.
@@ -31,7 +33,9 @@ type Port struct {
 	Web bool
 	// InClear is the answer to a caller that does not speak TLS.
 	InClear []byte
-	Log     *slog.Logger
+	// TakesClients, unless it is nil, reports whether a client could be served now. If not, few handshakes are spent on saying so.
+	TakesClients func() bool
+	Log          *slog.Logger
 }
 
 // A listener does handshakes on goroutines of its own, so those that serve
@@ -44,6 +48,7 @@ type listener struct {
 
 	firstSteps, servers     firstStepQueue
 	laterSteps, serverSteps *fair.CPUScheduler
+	whileUnready            ration
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -98,6 +103,9 @@ func (l *listener) accept() {
 			time.Sleep(20 * time.Millisecond) // out of descriptors: some will come free
 			continue
 		}
+		if c := fair.ConnOf(nc); c != nil {
+			c.SetFarewell(&crowdedAlert)
+		}
 		l.running.Go(func() {
 			if !l.handshake(nc, outer) {
 				_ = nc.Close()
@@ -122,6 +130,9 @@ func (l *listener) handshake(nc net.Conn, cfg *tls.Config) bool {
 	_ = conn.SetDeadline(time.Now().Add(handshakeTimeout)) // if that fails, so does what follows
 	err := conn.Handshake()
 	if paced.end(); err != nil {
+		if c := fair.ConnOf(nc); c != nil {
+			c.SetFarewell(nil)
+		}
 		l.refuse(nc, err)
 		return false
 	}
@@ -164,12 +175,16 @@ func (l *listener) refuse(nc net.Conn, err error) {
 
 // awaitTurn runs once the caller's first message has come, before any arithmetic.
 func (l *listener) awaitTurn(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	records := hello.Conn.(*recordConn)
 	first := &l.firstSteps
 	if slices.Contains(hello.SupportedProtos, serverProtocol) {
 		first = &l.servers
+	} else if !l.isWorthAnswering(hello) {
+		_ = records.Close() // or else package tls would send crowdedAlert
+		return nil, io.EOF
 	}
-	records := hello.Conn.(*recordConn)
 	if c := fair.ConnOf(records); c != nil {
+		defer c.SetFarewell(nil)
 		c.KeepPlace()
 		if records.received > largeHello {
 			c.TakeSecondPlace()
@@ -179,6 +194,15 @@ func (l *listener) awaitTurn(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		return nil, err
 	}
 	return l.currentConfig(), nil
+}
+
+// isWorthAnswering is false for most clients of a server that could only refuse them. A few still learn
+// why, and can ask for its status. One with a ticket has been served before, and only wants that again.
+func (l *listener) isWorthAnswering(hello *tls.ClientHelloInfo) bool {
+	if l.port.TakesClients == nil || l.port.TakesClients() {
+		return true
+	}
+	return !slices.Contains(hello.Extensions, ticketExtension) && l.whileUnready.take(time.Now())
 }
 
 func (l *listener) currentConfig() *tls.Config {

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"net"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -31,6 +32,28 @@ const fewHandshakes = 16
 type firstStepQueue struct {
 	*fair.CPUScheduler
 	waiting atomic.Int32
+}
+
+// crowdedAlert is TLS's internal_error, which package tls sends for errBusy. It tells a caller that the server
+// runs and has no time for it, at no cost in arithmetic. The caller then slows down, and its session waits on (L6).
+var crowdedAlert = []byte{21, 3, 3, 0, 2, 2, 80}
+
+// A ration allows fewHandshakes in each second.
+type ration struct {
+	mu    sync.Mutex
+	since time.Time
+	taken int
+}
+
+func (r *ration) take(now time.Time) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if now.Sub(r.since) >= time.Second {
+		r.since = now
+		r.taken = 0
+	}
+	r.taken++
+	return r.taken <= fewHandshakes
 }
 
 var errBusy = errors.New("too many handshakes are waiting")

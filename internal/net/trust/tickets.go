@@ -14,9 +14,12 @@ package trust
 //     connection has a limited life.
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"math/rand/v2"
+	"net"
 	"sync"
 	"time"
 
@@ -87,3 +90,34 @@ type anyAddress struct{ cache tls.ClientSessionCache }
 
 func (a anyAddress) Get(string) (*tls.ClientSessionState, bool)   { return a.cache.Get("") }
 func (a anyAddress) Put(_ string, ticket *tls.ClientSessionState) { a.cache.Put("", ticket) }
+
+// A ticketOffer is one handshake's use of a ticket. Package tls discards that after any failure, lest it is corrupt.
+// But then each hang-up of a crowded server would double the cost of the client's next handshake.
+type ticketOffer struct {
+	tls.ClientSessionCache
+	isDoubted bool // package tls would have discarded it
+}
+
+func (o *ticketOffer) Put(key string, ticket *tls.ClientSessionState) {
+	if ticket == nil {
+		o.isDoubted = true
+		return
+	}
+	o.ClientSessionCache.Put(key, ticket)
+}
+
+// failed discards the ticket if the handshake may have failed because of it.
+func (o *ticketOffer) failed(err error) {
+	if o.isDoubted && !wasCutShort(err) {
+		o.ClientSessionCache.Put("", nil)
+	}
+}
+
+// wasCutShort reports whether a handshake ended with neither side finding fault with the other.
+func wasCutShort(err error) bool {
+	if op, ok := errors.AsType[*net.OpError](err); ok {
+		return op.Op == "read" || op.Op == "write"
+	}
+	return errors.Is(err, errCrowded) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) ||
+		errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded)
+}

@@ -11,8 +11,14 @@ import (
 
 // Secure puts a port that speaks frames in TLS, unless creds is nil.
 func Secure(l net.Listener, creds *trust.Credentials, log *slog.Logger) net.Listener {
+	return SecureIfReady(l, creds, log, nil)
+}
+
+// SecureIfReady is Secure for a server that cannot always take clients. See trust.Port.
+func SecureIfReady(l net.Listener, creds *trust.Credentials, log *slog.Logger, takesClients func() bool) net.Listener {
 	refusal := &pb.Welcome{Error: pb.Errorf(pb.Code_PERMISSION, "this cell speaks only TLS; give credentials (--certs, or bastion.WithCredentials)")}
-	return creds.Listener(l, trust.Port{InClear: appendFrame(nil, frame{refusal, refusal.SizeVT()}), Log: cmp.Or(log, slog.Default())})
+	inClear := appendFrame(nil, frame{refusal, refusal.SizeVT()})
+	return creds.Listener(l, trust.Port{InClear: inClear, TakesClients: takesClients, Log: cmp.Or(log, slog.Default())})
 }
 
 // identify settles who a caller is. In the clear it is whoever it says.

@@ -91,6 +91,7 @@ func (p *Proxy) join(cell string, id uint64, replicas []*pb.Address) {
 	p.cell, p.caller.Cell, p.caller.CellID = cell, cell, id
 	p.relay.BelongTo(id)
 	p.linkTo(replicas)
+	p.hasJoined.Store(true)
 }
 
 // presume is join for a proxy that is to serve only status. The id is zero if there is no telling which cell this is.
