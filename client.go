@@ -134,6 +134,7 @@ func Dial(ctx context.Context, cell string, opts ...Option) (*Client, error) {
 		return nil, err
 	}
 	connector.connected = wire.ErrandOf(ctx).Connected
+	connector.OnSignOfLife(wire.ErrandOf(ctx).SignOfLife)
 	return open(ctx, cell, o, connector)
 }
 
@@ -174,7 +175,7 @@ func openOnce(ctx context.Context, cell string, o options, connector connector) 
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
 	c := &Client{cell: cell, options: o, connector: connector, recovery: &recovery{}}
 	c.recovery.latest.Store(c)
-	c.driver.init(o, stop)
+	c.driver.init(o, connector.SignOfLifeAt, stop)
 	c.forwarder = c.forward
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)

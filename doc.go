@@ -9,7 +9,8 @@
 // A session is Safe while its lease is confirmed. If it cannot reach the cell
 // for a whole lease it is in Jeopardy: reads fail, and it must not act as the
 // holder of its locks. Within the grace period it is either Safe again, with
-// all that it had, or Expired. Client.Lease tells of each step, and
+// all that it had, or Expired. If the cell is back by then, but too crowded to
+// answer, it waits on for at most another lease and grace period. Client.Lease tells of each step, and
 // Lock.Context gives a context that ends as soon as a lock is in doubt. To elect a
 // leader, use Lead in package election.
 //

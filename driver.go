@@ -52,7 +52,7 @@ type driver struct {
 }
 
 // init makes a session, which opens once stayConnected runs. It calls stop when the session is finished.
-func (d *driver) init(o options, stop context.CancelFunc) {
+func (d *driver) init(o options, signOfLifeAt func() clock.Instant, stop context.CancelFunc) {
 	var seed [32]byte
 	_, _ = crand.Read(seed[:]) // never fails
 	*d = driver{stop: stop, stopped: make(chan struct{}), done: make(chan struct{}), alarmAt: clock.Never}
@@ -66,6 +66,7 @@ func (d *driver) init(o options, stop context.CancelFunc) {
 		Unread:     func() bool { return d.conn.Unread() },
 
 		HasSpareSocket: wire.HasSpareDescriptor,
+		SignOfLifeAt:   signOfLifeAt,
 	})
 	d.stepped = o.stepped
 	d.steppedSeen = o.stepped()

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -47,6 +48,9 @@ type Dialer struct {
 	transport Transport
 	tasks     sync.WaitGroup
 
+	signOfLifeAt atomic.Int64 // as of the last step
+	onSignOfLife func()       // may be nil
+
 	mu       sync.Mutex
 	core     *dial.Dialer
 	ctx      context.Context // of attempts and look-ups; nil unless it has been started
@@ -75,7 +79,7 @@ func New(caller dial.Caller, t Transport) (*Dialer, error) {
 func (d *Dialer) Successor() *Dialer {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return &Dialer{transport: d.transport, core: d.core.Successor(rand.Uint64())}
+	return &Dialer{transport: d.transport, onSignOfLife: d.onSignOfLife, core: d.core.Successor(rand.Uint64())}
 }
 
 // Start lets it dial, for one session. When ctx has ended, call Stop.
@@ -150,6 +154,12 @@ func (d *Dialer) Opened(secret uint64, cell string, id uint64) {
 	})
 }
 
+// SignOfLifeAt is the core's. It takes no lock.
+func (d *Dialer) SignOfLifeAt() clock.Instant { return clock.Instant(d.signOfLifeAt.Load()) }
+
+// OnSignOfLife has f called at each, here and in successors. Call it before Start.
+func (d *Dialer) OnSignOfLife(f func()) { d.onSignOfLife = f }
+
 // Tell gives the core news of the present connection, unless that is being replaced.
 func (d *Dialer) Tell(news func(*dial.Dialer, clock.Instant)) {
 	d.step(func(now clock.Instant) {
@@ -185,6 +195,10 @@ func (d *Dialer) act(now clock.Instant, g Greeting) {
 	}
 	d.countSpareSockets()
 	d.wakeAt(now, d.core.Deadline())
+	at := int64(d.core.SignOfLifeAt())
+	if before := d.signOfLifeAt.Swap(at); at != before && d.onSignOfLife != nil {
+		d.onSignOfLife()
+	}
 	if d.transport.Observe != nil {
 		d.transport.Observe(d.core, g)
 	}

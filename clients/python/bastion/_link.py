@@ -135,6 +135,7 @@ class Link:
             elif verb is Verb.USE:
                 self._use(self._answered.pop(attempt))
         self.refusal = self._connector.refusal()
+        self._session.leases.note_sign_of_life(self._connector.sign_of_life_at)
 
     def _look_up(self, name: str) -> Steps[None]:
         servers = yield from _hosts.look_up(name, self._wake)

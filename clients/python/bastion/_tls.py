@@ -223,7 +223,7 @@ def _certificates(files: dict[str, str], name: str) -> list[bytes]:
 
 
 def explain(error: Exception) -> Exception:
-    """Turn an error from the start of a connection into PermissionDenied, if trying again will not help."""
+    """Turn an error from the start of a connection into PermissionDenied if trying again will not help, or Overloaded if the server is crowded."""
     reason = str(getattr(error, "reason", "")) if isinstance(error, ssl.SSLError) else ""
     if isinstance(error, ssl.SSLCertVerificationError):
         return Untrusted(f"it is not a server that we can trust: {error.verify_message}")
@@ -231,6 +231,8 @@ def explain(error: Exception) -> Exception:
         return Untrusted("it does not speak TLS, and we do; give both ends credentials, or neither")
     if "ALERT" in reason and ("CERTIFICATE" in reason or "UNKNOWN_CA" in reason):
         return errors.PermissionDenied(f"it refused our certificate ({reason}); its log says why")
+    if reason == "TLSV1_ALERT_INTERNAL_ERROR":
+        return errors.Overloaded("it has too many handshakes waiting")
     return error
 
 

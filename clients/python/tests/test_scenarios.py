@@ -8,7 +8,7 @@ import unittest
 from collections import defaultdict
 from fnmatch import fnmatchcase
 
-from bastion import Placement
+from bastion import Placement, errors
 from bastion._core import messages as m
 from bastion._core.addresses import AddressBook
 from bastion._core.connector import Connector
@@ -153,6 +153,8 @@ class Run:
             kind = self.kind_of(attempt)
             if kind == "hangs-up" or was == "killed":
                 self.connector.failed(self.now, attempt, ConnectionResetError())
+            elif kind == "crowded":
+                self.connector.failed(self.now, attempt, errors.Overloaded("crowded"))
             elif kind == "untrusted":
                 self.connector.failed(self.now, attempt, Untrusted("untrusted"))
             elif kind != "hung":
@@ -199,7 +201,8 @@ class Run:
         counts = {"dials": len(self.dialled), "handshakes": self.handshakes, "open": self.most_open, "probes": self.probes}
         is_sparing = all(count <= float(self.args(word, "inf")[0]) for word, count in counts.items())
         is_sparing &= not any(fits(server, self.args("spares")) for server in self.dialled)
-        return is_served and is_sparing and bool(self.refusal) == ("refused" in self.lines)
+        had_sign = "yes" if self.connector.sign_of_life_at else "no"
+        return is_served and is_sparing and self.args("sign-of-life", had_sign) == [had_sign] and bool(self.refusal) == ("refused" in self.lines)
 
 
 class ScenariosTest(unittest.TestCase):

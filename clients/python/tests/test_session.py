@@ -711,3 +711,35 @@ class ShedTest(SessionTest):
         self.wait(1)
         self.write()
         self.sent()
+
+
+class WaitsOnTest(SessionTest):
+    """L6. A lease and a grace period are 57 s."""
+
+    def assert_expires_after(self, seconds: int) -> None:
+        self.now = self.START + seconds * SECOND - 1
+        self.step()
+        self.assertIs(self.session.leases.state, State.JEOPARDY)
+        self.assertEqual(self.session.leases.deadline(), self.now + 1)
+        self.now += 1
+        self.step()
+        self.assertIs(self.session.leases.state, State.EXPIRED)
+
+    def test_a_sign_of_life_gives_a_lease_and_a_grace_period(self) -> None:
+        self.wait(20)
+        self.receive(pong=True)
+        self.assert_expires_after(20 + 57)
+
+    def test_signs_do_not_keep_it_for_ever(self) -> None:
+        for _ in range(5):
+            self.wait(20)
+            self.receive(pong=True)
+        self.assert_expires_after(2 * 57)
+
+    def test_a_proxy_with_no_master_is_no_sign_and_nor_is_one_before_jeopardy(self) -> None:
+        self.wait(11)
+        self.receive(pong=True)
+        self.wait(30)
+        self.session.leases.note_sign_of_life(self.START + 11 * SECOND)
+        self.receive(pong=True, no_master=True)
+        self.assert_expires_after(57)

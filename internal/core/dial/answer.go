@@ -25,6 +25,12 @@ func (d *Dialer) Failed(now clock.Instant, id ID, err error, untrusted bool) {
 	mayHaveBeenKilled := a.isLate && p.failures == 0
 	// A crowded server lets a hello wait, and hangs up. One that is more so hangs up at once, but so does a relay with nothing behind it.
 	isCrowded := !hasWaited && e.crowdWait > 0 || hasWaited && !mayHaveBeenKilled
+	if a.stage == connecting {
+		p.wasUnreachable = true
+	} else if saysCrowded(err) {
+		isCrowded = true
+		d.signOfLifeAt = now
+	}
 	if a.stage == greeting && isCrowded && !isDenial(err) {
 		d.noteCrowd(now, p)
 	}
@@ -69,6 +75,9 @@ func (d *Dialer) judge(now clock.Instant, a *attempt) {
 	default:
 		d.learn(w, a.addr, a.remote)
 		e.forgetRefusals()
+		if !w.NoMaster {
+			d.signOfLifeAt = now
+		}
 		if err = w.Error.Err(); err == nil && d.isImprovement(a) {
 			d.use(a)
 			return

@@ -9,6 +9,7 @@
 //
 //   - book.go has the addresses that are known, and table.go ranks the servers behind them;
 //   - pace.go begins and ends attempts, and answer.go judges what comes of them;
+//   - return.go slows down while servers are dead, and notices that they are back;
 //   - probe.go finds the servers that run among many that have hung;
 //   - goal.go has the reasons to dial while there is a connection;
 //   - vote.go greets servers for a Census, which says which cell is meant (P13);
@@ -107,6 +108,8 @@ type Dialer struct {
 	present    connection
 	goal       goal
 	noMoveTill clock.Instant // a move has failed, and till then only a drain prompts another
+
+	signOfLifeAt clock.Instant // see return.go
 
 	effort  *effort // nil at rest, so that an idle client holds little
 	lastID  ID

@@ -73,6 +73,7 @@ func (d *Dialer) advance(now clock.Instant) {
 	e.wakeAt = clock.Never
 	for _, a := range slices.Clone(e.attempts) {
 		if e.isDue(now, a.lateAt()) {
+			d.noteIfBack(now, a)
 			e.noteLate(a)
 		}
 		if a.stage != probing && e.isDue(now, a.since.Add(turn)) {
@@ -100,6 +101,9 @@ func (d *Dialer) advance(now clock.Instant) {
 func (e *effort) noteTurnOver(a *attempt) {
 	e.find(a.server).hasHadTurn = true
 	e.find(a.remote).hasHadTurn = true
+	if a.stage == connecting {
+		e.find(a.server).wasUnreachable = true
+	}
 	if e.lastError == nil {
 		e.lastError = fmt.Errorf("%s: %w", a.addr, errSilent)
 	}
@@ -343,7 +347,7 @@ func (d *Dialer) closeAll() {
 func (d *Dialer) backOff(now clock.Instant, p *endpoint) {
 	p.hasHadTurn = true
 	p.failures = min(p.failures+1, 100)
-	p.dueAt = now.Add(d.pause(int(p.failures), turn))
+	p.dueAt = now.Add(d.pause(int(p.failures), d.longestBackOff(p)))
 }
 
 // slowDown follows a handshake that cost its server some work, and came to nothing.

@@ -37,6 +37,8 @@ const (
 
 	// A pause doubles from minPause. It is at most a turn at one server, and half of that between any two.
 	minPause = turn / 40
+	// At a server that stays dead the most is a turn for every so many failures, up to longestWait.
+	failuresPerTurn = 6
 	// reconnectJitter spreads out the clients of a dead proxy, who all find out at one moment.
 	reconnectJitter = 2 * minPause
 

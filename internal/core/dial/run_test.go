@@ -38,6 +38,7 @@ type result struct {
 	dialled              []string
 	handshakes, mostOpen int
 	probes               int
+	hadSignOfLife        bool
 }
 
 type event struct {
@@ -66,9 +67,11 @@ func play(t *testing.T, s scenario, outage time.Duration, seed uint64) result {
 		r.result = result{}
 		r.begin(when[0], r.addrs(when[1:]...))
 	}
+	began := r.now
 	r.outageEnds = r.now.Add(outage)
 	limit := slices.Concat(s.args("served", ""), s.args("unserved", ""), s.args("refused", ""))[0]
 	r.until(r.outageEnds.Add(seconds(limit)))
+	r.hadSignOfLife = r.dialer.SignOfLifeAt() > began
 	return r.result
 }
 
@@ -248,6 +251,8 @@ func (r *run) greet(a Action, c *conn) {
 		case kind == "hung":
 		case kind == "hangs-up" || was == "killed":
 			r.dialer.Failed(r.now, a.Attempt, errors.New("closed"), false)
+		case kind == "crowded":
+			r.dialer.Failed(r.now, a.Attempt, pb.Errorf(pb.Code_OVERLOADED, "crowded"), false)
 		case kind == "untrusted":
 			r.dialer.Failed(r.now, a.Attempt, pb.Errorf(pb.Code_PERMISSION, "untrusted"), true)
 		default:

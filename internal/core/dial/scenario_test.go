@@ -80,6 +80,9 @@ func (s scenario) check(r result) error {
 	for word, count := range map[string]int{"dials": len(r.dialled), "handshakes": r.handshakes, "open": r.mostOpen, "probes": r.probes} {
 		ok = ok && count <= s.number(word, count)
 	}
+	if s.has("sign-of-life") {
+		ok = ok && r.hadSignOfLife == (s.args("sign-of-life", "")[0] == "yes")
+	}
 	if !ok || slices.ContainsFunc(r.dialled, func(server string) bool { return fits(server, s.args("spares", "")) }) {
 		return fmt.Errorf("it came to %+v", r)
 	}

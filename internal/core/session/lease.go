@@ -18,6 +18,7 @@ type lease struct {
 	// Each is counted from when a KeepAlive was sent, less drift (L2), and goes back only for a step of the wall clock.
 	cacheUntil, sessionUntil clock.Instant
 	graceUntil               clock.Instant
+	extendedUntil            clock.Instant // see extension.go
 
 	// These allow for a clock that has stopped: see stepped.go.
 	stepped   time.Duration // how far the wall clock has been stepped forward in all
@@ -71,7 +72,7 @@ func (l *lease) deadline() clock.Instant {
 	case Safe:
 		return l.sessionUntil
 	}
-	return l.graceUntil
+	return l.giveUpAt()
 }
 
 // opened prepares for the first renewal, which answers the Open that was made at askedAt.

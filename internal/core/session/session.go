@@ -56,6 +56,8 @@ type Config struct {
 	// HasSpareSocket reports whether the process could open another beside the connection's.
 	// If not, or if it is nil, a session whose renewal is overdue hangs up before it dials.
 	HasSpareSocket func() bool
+	// SignOfLifeAt, unless nil, returns when the dialer last had a sign that the cell is back, or zero. See extension.go.
+	SignOfLifeAt func() clock.Instant
 	// NewFrame, unless nil, returns an empty frame. The session has no use for one that Flush has handed over.
 	NewFrame func() *pb.ClientFrame
 }
@@ -80,7 +82,8 @@ type Session struct {
 	seen       uint64 // the highest revision that a reply has rested on
 	refusal    error  // why the cell would not open it
 
-	firstConnected clock.Instant // Never until then
+	firstConnected clock.Instant        // Never until then
+	signOfLifeAt   func() clock.Instant // Config.SignOfLifeAt
 
 	closing  bool     // Closed here, and still asking the cell to end it
 	leftOpen bool     // Closed here, and the cell has not confirmed the end
@@ -112,6 +115,7 @@ func (s *Session) Init(now clock.Instant, cfg Config) {
 		monitor: connMonitor{idlePing: cfg.IdlePing, unread: cfg.Unread, hasSocket: cfg.HasSpareSocket},
 
 		firstConnected: clock.Never,
+		signOfLifeAt:   cfg.SignOfLifeAt,
 	}
 	s.lease.asked = s.firstAsked[:0]
 	s.calls = newCallTable(&s.lease, cfg.Rand)
@@ -194,7 +198,10 @@ func (s *Session) advance(now clock.Instant) {
 		s.calls.cancelReads(ErrJeopardy)
 		s.reader.revalidate() // which fails the reads that waited for a renewal
 	}
-	if (l.state == Jeopardy || s.closing) && l.now >= l.graceUntil {
+	if l.state == Jeopardy && s.signOfLifeAt != nil {
+		l.noteSignOfLife(s.signOfLifeAt())
+	}
+	if (l.state == Jeopardy || s.closing) && l.now >= l.giveUpAt() {
 		s.stop(Expired)
 	}
 }

@@ -64,7 +64,8 @@ func Start(ctx context.Context, cfg Config) (*Agent, error) {
 	}
 	a := &Agent{cfg: cfg, listener: listener, router: router{dial: cfg.Dial, principal: cfg.Principal}}
 	a.router.ask = func(ctx context.Context) { _, _ = a.current().Fetch(ctx, "/") } // any answer will do
-	ctx, cancel := context.WithTimeout(wire.WithErrand(ctx, wire.Errand{Connected: a.router.follow}), cfg.Timeout)
+	errand := wire.Errand{Connected: a.router.follow, SignOfLife: a.router.noteSignOfLife}
+	ctx, cancel := context.WithTimeout(wire.WithErrand(ctx, errand), cfg.Timeout)
 	defer cancel()
 	// A caller that waits for a lock makes no new call, by which we could notice that its server has hung.
 	options := append([]bastion.Option{bastion.WithCacheSize(cfg.CacheBytes), bastion.WithIdlePing()}, cfg.Options...)
@@ -90,6 +91,8 @@ func (a *Agent) Serve(ctx context.Context) error {
 	data := gateway.Config{
 		Connect: a.router.connect, Sessions: oneSession{a.client}, Cached: a.cfg.CacheBytes > 0, Ready: a.ready, Timeout: a.cfg.Timeout,
 		CutOffFor: func() time.Duration { return 0 }, // its client leaves a server that is, and takes the callers along
+
+		KeptWaiting: a.isKeptWaiting,
 	}
 	gate := wire.NewGate()
 	port := web.Port{Data: data, Pages: pages, Welcome: a.router.welcome, Logger: a.cfg.Logger}
@@ -111,6 +114,17 @@ func (a *Agent) ready() error {
 		return fmt.Errorf("the agent's session is %v", state)
 	}
 	return nil
+}
+
+// isKeptWaiting reports whether the agent's own renewal is overdue, while its client is in a crowd at the cell's servers.
+// A handshake for each caller's KeepAlive would only add to that.
+func (a *Agent) isKeptWaiting() bool {
+	if !a.router.hasFreshSignOfLife() {
+		return false
+	}
+	client := a.current()
+	_, left, _ := client.Lease()
+	return left < client.SessionLease()*2/3
 }
 
 // oneSession implements caller.Sessions.

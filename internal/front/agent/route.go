@@ -29,6 +29,8 @@ const (
 	lateGreeting = 100 * time.Millisecond
 	// maxSilence is that of a server which the client has left. The gateway pings three times in it.
 	maxSilence = 1500 * time.Millisecond
+	// signLasts is longer than a client that crowded servers turn away waits between its handshakes.
+	signLasts = 5 * time.Second
 )
 
 type router struct {
@@ -39,6 +41,8 @@ type router struct {
 	dial      wire.Dialer
 	principal *pb.Principal
 	latest    atomic.Pointer[route] // set before the first session opens
+
+	signOfLifeAt atomic.Int64 // a clock.Instant; zero if there has been none since the latest route was taken
 }
 
 // follow ends the last route.
@@ -47,6 +51,14 @@ func (r *router) follow(addr string, welcome *pb.Welcome) {
 	if last := r.latest.Swap(&route{addr, welcome, life, end}); last != nil {
 		last.end()
 	}
+	r.signOfLifeAt.Store(0)
+}
+
+func (r *router) noteSignOfLife() { r.signOfLifeAt.Store(int64(clock.Now())) }
+
+func (r *router) hasFreshSignOfLife() bool {
+	at := clock.Instant(r.signOfLifeAt.Load())
+	return at != 0 && clock.Now().Sub(at) < signLasts
 }
 
 func (r *router) welcome(context.Context) *pb.Welcome { return r.latest.Load().welcome }

@@ -20,8 +20,9 @@ import (
 const retryInterval = 500 * time.Millisecond
 
 var (
-	errNoMaster  = fmt.Errorf("%w: this gateway is in touch with no master; try another", bastion.ErrUnavailable)
-	errNoSession = pb.Errorf(pb.Code_INVALID, "give the secret of a session, from Open")
+	errNoMaster    = fmt.Errorf("%w: this gateway is in touch with no master; try another", bastion.ErrUnavailable)
+	errKeptWaiting = pb.Errorf(pb.Code_OVERLOADED, "the cell is back, and has yet to find time for this machine; go on calling")
+	errNoSession   = pb.Errorf(pb.Code_INVALID, "give the secret of a session, from Open")
 )
 
 // An exchange is one question put to the proxy in the name of a caller's session.

@@ -17,6 +17,8 @@ type Errand struct {
 	NeedsMaster bool
 	// Connected, unless it is nil, is told of each connection that the client begins to use, in this session or a later one.
 	Connected func(addr string, welcome *pb.Welcome)
+	// SignOfLife, unless it is nil, is told whenever the client, as it dials, has a new sign that the cell is back (L6). It must not wait.
+	SignOfLife func()
 
 	// These describe the dialer that FetchStatus was given: how it resolves names, and whether it checks certificates.
 	LookUp    LookUp

@@ -81,6 +81,7 @@ class Connector:
         e = self._effort
         if not self._actions:
             e.wake_at = NEVER
+            e.lease = self._lease
             if self._has_session and self._lease:
                 e.quick_wait = min(TURN, self._lease // HANDSHAKES_PER_LEASE)
             e.note_silences(now)
@@ -94,6 +95,11 @@ class Connector:
     def deadline(self) -> int:
         """Return when to call next_action again, once it has had nothing."""
         return self._effort.wake_at
+
+    @property
+    def sign_of_life_at(self) -> int:
+        """When there was last a sign that the cell is back, or zero. It is forgotten once the session has been renewed."""
+        return self._effort.sign_of_life_at
 
     def refusal(self) -> errors.Error | None:
         """Return why to give up, once every server has had its turn and none has let us in: a want of trust, or that the cell has been replaced."""
@@ -130,6 +136,11 @@ class Connector:
         may_have_been_killed = a.is_late and not p.failures
         # A crowded server lets a hello wait, and hangs up. One that is more so hangs up at once, but so does a relay with nothing behind it.
         is_crowded = not may_have_been_killed if has_waited else e.crowd_wait > 0
+        if a.stage is Stage.CONNECTING:
+            p.was_unreachable = True
+        elif isinstance(error, errors.Overloaded):
+            is_crowded = True
+            e.sign_of_life_at = now
         if a.stage is Stage.GREETING and is_crowded and not isinstance(error, errors.PermissionDenied):
             self._note_crowd(now, p)
         self._note_failure(p, error)
@@ -180,6 +191,8 @@ class Connector:
             self.book.learn(welcome, p.address, a.remote)
             e.table.fill()
             self._forget_refusals()
+            if not welcome.no_master:
+                e.sign_of_life_at = now
             if error:
                 self.last_failure = f"{p.address}: {error}"
             elif self._is_improvement(a, welcome):

@@ -58,6 +58,7 @@ class Leases:
         self.unserved_at = 0  # when the session was last known to have no way to a master
         # Each is counted from when a KeepAlive was sent (L2), and goes back only for a step of the wall clock.
         self.cache_until = self.session_until = self.grace_until = 0
+        self._extended_until = 0  # see note_sign_of_life
         self.sure_until = 0  # session_until, or sooner while a renewal is awaited after such a step
         self.stepped = 0  # the sum of those steps
         self.granted = self.grace = self.renew_every = 0  # as of the latest renewal
@@ -83,7 +84,16 @@ class Leases:
         """Return when the state changes unless there is a renewal."""
         if self.state is State.OPENING:
             return NEVER
-        return self.session_until if self.state is State.SAFE else self.grace_until
+        return self.session_until if self.state is State.SAFE else self.give_up_at()
+
+    def give_up_at(self) -> int:
+        """Return when the session expires here, unless there is a renewal or another sign of life."""
+        return max(self.grace_until, self._extended_until)
+
+    def note_sign_of_life(self, at: int) -> None:
+        """Wait on in jeopardy, since the cell seems to be back and has yet to get to us (L6). See internal/core/session/extension.go."""
+        if self.state is State.JEOPARDY and at >= self.session_until:
+            self._extended_until = max(self._extended_until, min(at, self.grace_until) + self.granted + self.grace)
 
     def opened(self, asked_at: int, grace: int) -> None:
         self.last_keep_alive = asked_at

@@ -14,6 +14,8 @@ from .addresses import AddressBook
 from .calls import jitter
 from .dial_params import (
     CONNECT_TIMEOUT,
+    CROWD_WAITS_PER_LEASE,
+    FAILURES_PER_TURN,
     HANDSHAKE_TIMEOUT,
     LONGEST_WAIT,
     MAX_PROBES,
@@ -97,6 +99,8 @@ class Effort:
         self.wake_at = LONG_AGO
         self._awaited = ""  # the name whose look-up ends that pause
         self.quick_wait = TURN  # between the first handshakes. It is less for a session with a short lease.
+        self.lease = 0  # of the session, or zero until it is known
+        self.sign_of_life_at = 0  # when there was last a sign that the cell is back: see return.go
         self.crowd_wait = 0  # between handshakes, once servers have shown that they have too many
         self._has_probed = False
         self._stalls = 0  # handshakes that have been silent for a turn
@@ -114,9 +118,12 @@ class Effort:
         for a in list(self.attempts):
             p = self.table.find(a.server)
             if self.is_due(now, a.late_at()):
+                if a.stage is Stage.GREETING and p.was_unreachable:
+                    self.sign_of_life_at = now
                 self._note_late(a, p)
             if a.stage is not Stage.PROBING and self.is_due(now, a.since + TURN):
                 p.has_had_turn = self.table.find(a.remote).has_had_turn = True
+                p.was_unreachable |= a.stage is Stage.CONNECTING
             if self.is_due(now, a.ends_at):
                 p.tried_at = now if a.stage is Stage.GREETING else p.tried_at
                 self.end(a)
@@ -273,7 +280,15 @@ class Effort:
     def back_off(self, now: int, p: Endpoint) -> None:
         p.has_had_turn = True
         p.failures += 1
-        p.due_at = now + self.pause(p.failures, TURN)
+        p.due_at = now + self.pause(p.failures, self._longest_back_off(p))
+
+    def _longest_back_off(self, p: Endpoint) -> int:
+        """For a server that stays dead it grows slowly, as far as a turn for each that is dead."""
+        if not p.is_down:
+            return TURN
+        down = sum(other.is_down and other.failures > 0 for other in self.table.endpoints.values())
+        longest = min(p.failures * TURN // FAILURES_PER_TURN, down * TURN, LONGEST_WAIT, self.lease // CROWD_WAITS_PER_LEASE or LONGEST_WAIT)
+        return max(longest, TURN)
 
     def slow_down(self, now: int, p: Endpoint, *, pauses: bool) -> None:
         """Follow a handshake that cost its server some work, and came to nothing."""

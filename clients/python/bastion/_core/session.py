@@ -96,7 +96,7 @@ class Session:
         leases.now = max(leases.now, now)
         if leases.state is State.SAFE and leases.now >= leases.session_until:
             self._calls.cancel_all(self._enter_failed(State.JEOPARDY), only=self._calls.reads)
-        if (leases.state is State.JEOPARDY or self._closing) and leases.now >= leases.grace_until:
+        if (leases.state is State.JEOPARDY or self._closing) and leases.now >= leases.give_up_at():
             self._stop(State.EXPIRED)
 
     def wall_clock_stepped(self, step: int) -> None:
@@ -178,6 +178,8 @@ class Session:
             self._fragments.taken(self.leases.now, self.leases.granted)
         if frame.ended:
             self._ended_by_cell()
+        if frame.pong and not frame.no_master:
+            self.leases.note_sign_of_life(self.leases.now)
         if frame.no_master:
             self.leases.unserved_at = self.leases.now
         if frame.no_master and not self.monitor.awaits_renewal and not self.finished:
