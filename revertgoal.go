@@ -5,7 +5,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"strconv"
 
 	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -123,25 +122,15 @@ func (g *revertGoal) whyLeftAlone(ctx context.Context, c *Client, path string, f
 	return why, err
 }
 
-// numberInName returns the revision with which a sequential name would end, and false if the path has none.
-func numberInName(path string) (uint64, bool) {
-	if len(path) <= name.RevisionDigits {
-		return 0, false
-	}
-	end := name.SequentialEnd(path)
-	number, err := strconv.ParseUint(end[:min(len(end), name.RevisionDigits)], 10, 64)
-	return number, err == nil
-}
-
 // isNamedByCell reports whether a file was made as a sequential one: its name has the very revision that made it.
 func isNamedByCell(path string, f *File) bool {
-	number, ok := numberInName(path)
+	number, ok := name.NumberInName(path)
 	return ok && !f.Dir && number == f.Instance
 }
 
 // couldBeImportedSequential reports whether an import or a promotion would have let a sequential file have a path.
 func (g *revertGoal) couldBeImportedSequential(path string) bool {
-	number, ok := numberInName(path)
+	number, ok := name.NumberInName(path)
 	return ok && (name.WasRenamed(name.SequentialEnd(path)) || number >= name.FirstTimedRevision && number <= g.now.Revision)
 }
 

@@ -73,7 +73,7 @@ The file PATH~mirror records the source, and how far the copy has got.`,
 	flags := cmd.Flags()
 	flags.StringVar(&from, "from", "", "the source's `addresses`, as for --cell")
 	flags.StringVar(&fromCerts, "from-certs", "", "the `directory` of credentials for the source, if it runs in TLS")
-	flags.StringVar(&readers, "read", "", "the ACL `list` that may read the copy, or * (default: only the runners)")
+	flags.StringVar(&readers, "read", "", "the ACL `list` that may read the copy, or * (default: administrators, and the --write list)")
 	flags.StringVar(&runners, "write", "", "the ACL `list` that has the runners, unless they are administrators")
 	// --metrics gains an alert on a stalled mirror, and nothing that can be timed. It is off because it opens a port, to
 	// anybody. Turn it on wherever Prometheus runs. See journal/mirror-between-cells.md.
@@ -113,17 +113,23 @@ func (g *globals) mirrorStatus() *cobra.Command {
 }
 
 func (g *globals) mirrorPromote() *cobra.Command {
-	var partial bool
+	var options mirror.PromoteOptions
 	cmd := &cobra.Command{
 		Use:   "promote PATH",
 		Short: "Stop every runner of a mirror for good, and make it writable",
 		Long: `Stop every runner of a mirror for good, even one that is frozen. Then give the copy the
-rights to write and change that its directory has. The source need not be reachable.`,
+rights to write and change that its directory has. The source need not be reachable.
+
+It refuses if this cell's new sequential files would sort before the copy's, and so go first in a queue.`,
 		Example: `  bastion mirror promote /global`,
 		Args:    argCount(1, 1),
-		RunE: func(_ *cobra.Command, args []string) error {
-			r, err := once(g.conn, func(ctx context.Context, c *bastion.Client) (mirror.Record, error) {
-				return mirror.Promote(ctx, c, args[0], partial)
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if options.RenameSequential && options.KeepSequential {
+				return usageError(cmd, "give --rename-sequential or --keep-sequential, not both")
+			}
+			r, err := inLongWork(g.conn, func(ctx context.Context, c *bastion.Client, progress reportStep) (mirror.Record, error) {
+				options.Progress = func() { progress("promoting") }
+				return mirror.Promote(ctx, c, args[0], options)
 			})
 			if err != nil {
 				return err
@@ -131,7 +137,9 @@ rights to write and change that its directory has. The source need not be reacha
 			return g.out.printMirror(r)
 		},
 	}
-	cmd.Flags().BoolVar(&partial, "partial", false, "take it even while it is being copied, and so is no one state of its source")
+	cmd.Flags().BoolVar(&options.Partial, "partial", false, "take it even while it is being copied, and so is no one state of its source")
+	cmd.Flags().BoolVar(&options.RenameSequential, "rename-sequential", false, "rename sequential files that new ones would sort before")
+	cmd.Flags().BoolVar(&options.KeepSequential, "keep-sequential", false, "leave such files as they are, since their order does not matter")
 	return cmd
 }
 

@@ -2,6 +2,7 @@ package name
 
 import (
 	"regexp"
+	"strconv"
 	"strings"
 	"sync"
 )
@@ -19,9 +20,27 @@ const FirstTimedRevision = 1 << 42
 // is a revision of 20 digits, and then any end that the name had before an import renamed it, and any tag.
 func SequentialEnd(path string) string { return sequentialEnd().FindString(path) }
 
-// WasRenamed reports whether a SequentialEnd is one that an import has renamed, so that it sorts before all that a cell makes.
+// Renamed returns a sequential name that keeps its place among others that are renamed, and sorts before all that a cell makes.
+func Renamed(path string) string {
+	end := SequentialEnd(path)
+	return strings.TrimSuffix(path, end) + renamedMark + end
+}
+
+const renamedMark = "00000000000000000000-"
+
+// NumberInName returns the revision with which a sequential name would end, and false if the path has none.
+func NumberInName(path string) (uint64, bool) {
+	if len(path) <= RevisionDigits {
+		return 0, false
+	}
+	end := SequentialEnd(path)
+	number, err := strconv.ParseUint(end[:min(len(end), RevisionDigits)], 10, 64)
+	return number, err == nil
+}
+
+// WasRenamed reports whether a SequentialEnd is that of a Renamed name.
 func WasRenamed(end string) bool {
-	return strings.HasPrefix(end, strings.Repeat("0", RevisionDigits)+"-")
+	return strings.HasPrefix(end, renamedMark)
 }
 
 // MirrorRecord returns the path of the file that records a mirror's state, beside the root of its copy.

@@ -20,14 +20,20 @@ import (
 // fetchers is how many files are read from the source at once.
 const fetchers = 32
 
+// readSource returns the nodes of the source, without their contents. It fails if the runner may not read them all.
+func readSource(ctx context.Context, source *bastion.Client, root string) (bastion.Tree, error) {
+	tree, err := source.ReadTree(ctx, root, bastion.WithoutContents())
+	if err == nil && tree.Unreadable > 0 {
+		err = pb.Errorf(pb.Code_PERMISSION, "the runner may not read some of %s in the source, so a copy would lack that; let it, or mirror a smaller subtree", root)
+	}
+	return tree, err
+}
+
 // compare makes the copy like the source. It returns the revision of the source from which the copy will be whole.
 func compare(ctx context.Context, source *bastion.Client, w *writer, have bastion.Tree) (wholeFrom uint64, err error) {
-	want, err := source.ReadTree(ctx, w.root, bastion.WithoutContents())
+	want, err := readSource(ctx, source, w.root)
 	if err != nil {
 		return 0, err
-	}
-	if want.Unreadable > 0 {
-		return 0, pb.Errorf(pb.Code_PERMISSION, "the runner may not read some of %s in the source, so a copy would lack that; let it, or mirror a smaller subtree", w.root)
 	}
 	if err := checkOutsideMount(ctx, source, "source", w.root); err != nil {
 		return 0, err
@@ -48,12 +54,15 @@ func compare(ctx context.Context, source *bastion.Client, w *writer, have bastio
 		for i, path := range some {
 			if files[i] == nil {
 				passedOver = true
-			} else if err := w.add(ctx, w.become(path, nodeOf(files[i].Dir, false, files[i].Checksum), files[i].Bytes())); err != nil {
+			} else if err := w.add(ctx, w.become(path, nodeOf(files[i].Dir, false, files[i].Checksum, files[i].Size), files[i].Bytes())); err != nil {
 				return 0, err
 			}
 		}
 	}
 	w.record.Revision = want.Revision
+	if err := w.flush(ctx); err != nil { // so that no work is lost if a feed has moved on meanwhile
+		return 0, err
+	}
 	if !passedOver {
 		return want.Revision, nil
 	}
@@ -84,20 +93,23 @@ func nodeIn(tree bastion.Tree, root, path string) node {
 	if above, _ := tree.Get(dir); !exists || path != root && !above.Dir {
 		return node{}
 	}
-	return nodeOf(f.Dir, f.Ephemeral, f.Checksum)
+	return nodeOf(f.Dir, f.Ephemeral, f.Checksum, f.Size)
 }
 
 // differing returns the paths that the copy lacks, or has other contents at, with each directory before what is in it.
-func differing(root string, have, want bastion.Tree) (paths []string) {
-	for path, f := range want.All() {
-		old, _ := have.Get(path)
-		n := nodeIn(want, root, path)
-		isSame := n == nodeIn(have, root, path) && (f.Dir || f.Size == old.Size)
-		if n.kind != absent && !isSame {
-			paths = append(paths, path)
+// Files that shrink come first, since the others may need their room.
+func differing(root string, have, want bastion.Tree) []string {
+	var shrinking, others []string
+	for path := range want.All() {
+		switch old, n := nodeIn(have, root, path), nodeIn(want, root, path); {
+		case n.kind == absent || n == old:
+		case n.kind == file && n.size < old.size:
+			shrinking = append(shrinking, path)
+		default:
+			others = append(others, path)
 		}
 	}
-	return paths
+	return append(shrinking, others...)
 }
 
 // fetch returns nodes of a tree with their contents, or nil for each that has changed since.

@@ -5,6 +5,8 @@ package mirror
 
 import (
 	"context"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -69,4 +71,60 @@ func stream(ctx context.Context, running *sync.WaitGroup, c *bastion.Client, at 
 		}
 	})
 	return pages
+}
+
+// A copyFeed follows the copy in the destination. It never waits for its reader, so a busy destination's feed does not move on without it.
+type copyFeed struct {
+	news chan struct{} // holds one if there may be something to take
+
+	mu      sync.Mutex
+	commits []copyCommit
+	err     error
+}
+
+// A copyCommit is a transaction that has changed the copy, with one of its paths.
+type copyCommit struct {
+	revision uint64
+	path     string
+}
+
+// followCopy goes on until ctx ends, or the feed fails.
+func followCopy(ctx context.Context, running *sync.WaitGroup, c *bastion.Client, root string, revision uint64) *copyFeed {
+	f := &copyFeed{news: make(chan struct{}, 1)}
+	pages := stream(ctx, running, c, position{root: root, revision: revision, statOnly: true})
+	running.Go(func() {
+		for {
+			select {
+			case p := <-pages:
+				f.add(p)
+			case <-ctx.Done():
+				return
+			}
+		}
+	})
+	return f
+}
+
+func (f *copyFeed) add(p page) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, c := range slices.Concat(p.Changes, p.Unreadable) {
+		if n := len(f.commits); n == 0 || f.commits[n-1].revision != c.Revision {
+			f.commits = append(f.commits, copyCommit{c.Revision, strings.Clone(c.Path)})
+		}
+	}
+	f.err = p.err
+	select {
+	case f.news <- struct{}{}:
+	default:
+	}
+}
+
+// take returns the commits since the last call, and the error that has ended the feed, if any.
+func (f *copyFeed) take() ([]copyCommit, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	commits := f.commits
+	f.commits = nil
+	return commits, f.err
 }

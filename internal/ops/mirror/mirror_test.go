@@ -291,7 +291,7 @@ func TestCopyIsReadOnlyUntilItIsPromoted(t *testing.T) {
 	p.commit(p.to, write("/d/f", "an administrator's"), write("/stray", ""))
 	p.awaitEqual()
 
-	expect.That(mirror.Promote(p.ctx, p.to, root, true)).OK(t)
+	expect.That(mirror.Promote(p.ctx, p.to, root, mirror.PromoteOptions{Partial: true})).OK(t)
 	p.commit(alice, write("/d/f", "alice's"))
 	p.commit(p.from, write("/d/f", "two"))
 	expect.Is(t, wait(), bastion.ErrExists)
@@ -306,7 +306,7 @@ func TestRunnerThatIsCutOffCannotUndoAPromotion(t *testing.T) {
 	p.awaitEqual()
 	p.destination.Disconnect(r.Destination)
 	p.commit(p.from, write("/f", "two"))
-	expect.That(mirror.Promote(p.ctx, p.to, root, false)).OK(t)
+	expect.That(mirror.Promote(p.ctx, p.to, root, mirror.PromoteOptions{})).OK(t)
 	p.destination.Reconnect(r.Destination)
 	p.await("the runner has tried", func() bool {
 		return len(expect.That(p.to.LockInfo(p.ctx, mirror.RecordPath(root))).OK(t).Holders) == 0 || p.status().State != mirror.Promoted

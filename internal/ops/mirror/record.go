@@ -115,14 +115,48 @@ func (r Record) encode() []byte {
 	return append(text, '\n')
 }
 
+// PromoteOptions say what Promote is to do with a copy that it would otherwise refuse.
+type PromoteOptions struct {
+	Partial bool // take one that is Copying
+	// These are for sequential files that this cell's new ones would sort before.
+	RenameSequential, KeepSequential bool
+	// Progress, unless it is nil, is called for each answer of the cell's.
+	Progress func()
+}
+
+func (o PromoteOptions) progress() {
+	if o.Progress != nil {
+		o.Progress()
+	}
+}
+
+func (o PromoteOptions) read(ctx context.Context, c *bastion.Client, root string) (bastion.Tree, error) {
+	return c.ReadTree(ctx, root, bastion.WithoutContents(), bastion.WithProgress(func(int) { o.progress() }))
+}
+
 // Promote fences every runner of a copy, and then gives the copy's nodes the rights to write and change that its
-// directory has. It refuses one that is Copying, unless partial is set. If it fails it can be called again.
-func Promote(ctx context.Context, c *bastion.Client, root string, partial bool) (Record, error) {
-	r, err := fence(ctx, c, root, partial)
+// directory has. It refuses one that is Copying, or whose queues would lose their order. If it fails it can be called again.
+func Promote(ctx context.Context, c *bastion.Client, root string, o PromoteOptions) (Record, error) {
+	r, err := Status(ctx, c, root)
+	if err == nil && (r.State == Following || r.State == Copying && o.Partial) {
+		_, _, err = surveyOrder(ctx, c, root, o) // mutant:mirror-order
+	}
+	if err == nil {
+		r, err = fence(ctx, c, root, o.Partial)
+	}
 	if err != nil {
 		return r, err
 	}
-	if err := makeWritable(ctx, c, root, r.acl); err != nil {
+	tree, items, err := surveyOrder(ctx, c, root, o) // a runner may have brought more
+	if err == nil && len(items) > 0 {
+		if err = renameItems(ctx, c, root, items, o.progress); err == nil {
+			tree, err = o.read(ctx, c, root)
+		}
+	}
+	if err == nil {
+		err = makeWritable(ctx, c, root, tree, r.acl, o.progress)
+	}
+	if err != nil {
 		return r, fmt.Errorf("no runner will change %s, but not all of it is writable; promote it again: %w", root, err)
 	}
 	return r, nil
@@ -152,16 +186,15 @@ func fence(ctx context.Context, c *bastion.Client, root string, partial bool) (R
 }
 
 // makeWritable changes only the nodes that have the runners' ACL still, so that a second call undoes nobody's choice.
-func makeWritable(ctx context.Context, c *bastion.Client, root string, readOnly bastion.ACL) error {
+func makeWritable(ctx context.Context, c *bastion.Client, root string, tree bastion.Tree, readOnly bastion.ACL, progress func()) error {
 	dir, _ := name.Split(root)
 	above, err := c.Stat(ctx, dir)
 	if err != nil {
 		return err
 	}
 	writable := bastion.ACL{Read: readOnly.Read, Write: above.ACL.Write, Change: above.ACL.Change}
-	tree, err := c.ReadTree(ctx, root, bastion.WithoutContents())
-	if err != nil || writable == readOnly {
-		return err
+	if writable == readOnly {
+		return nil
 	}
 	var ops []bastion.Op
 	for path, f := range tree.All() {
@@ -173,6 +206,7 @@ func makeWritable(ctx context.Context, c *bastion.Client, root string, readOnly 
 		if _, err := c.Commit(ctx, some...); err != nil {
 			return err
 		}
+		progress()
 	}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/name"
+	"github.com/tallowmere/bastion/internal/ops/transfer"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -33,16 +34,17 @@ const (
 type node struct {
 	kind     kind
 	checksum uint64 // of a file
+	size     int    // likewise
 }
 
-func nodeOf(isDir, isEphemeral bool, checksum uint64) node {
+func nodeOf(isDir, isEphemeral bool, checksum uint64, size int) node {
 	switch {
 	case isDir:
 		return node{kind: directory}
 	case isEphemeral:
 		return node{}
 	}
-	return node{file, checksum}
+	return node{file, checksum, size}
 }
 
 // digest returns the node's term in the sum that is Record.Digest.
@@ -60,6 +62,7 @@ type edit struct {
 	path    string
 	bytes   int
 	digest  uint64 // what it adds to the record's
+	growth  extent
 	// isWrite says that it only replaces a file's contents, so that a later such edit can take its place.
 	isWrite bool
 }
@@ -78,9 +81,13 @@ type writer struct {
 	root string
 	acl  bastion.ACL
 
-	// These two are as they will be once the batch has been committed.
+	// These three are as they will be once the batch has been committed.
 	record Record
+	extent extent
 	nodes  map[string]node
+
+	// pinned has the ephemeral files that others have made in the copy, which only their owners may delete, and the directories above them.
+	pinned map[string]bool
 
 	batch        []edit
 	steps, bytes int
@@ -88,14 +95,36 @@ type writer struct {
 	committed    []uint64       // our own revisions that the destination's feed has yet to show
 }
 
+// load takes the copy as it is, and reports whether any node has another ACL than the runner's.
+func (w *writer) load(have bastion.Tree) (hasOtherACL bool) {
+	w.nodes, w.writes, w.pinned = map[string]node{}, map[string]int{}, map[string]bool{}
+	w.record.Digest = 0
+	for path, f := range have.All() {
+		if n := nodeIn(have, w.root, path); n.kind != absent {
+			w.nodes[path] = n
+			w.extent = w.extent.plus(n.extent())
+			w.record.Digest += n.digest(path)
+			hasOtherACL = hasOtherACL || f.ACL != w.acl
+		}
+		for at := path; f.Ephemeral && name.IsWithin(at, w.root); at, _ = name.Split(at) {
+			w.pinned[at] = true
+		}
+	}
+	return hasOtherACL
+}
+
 // become returns the edits that make a path what the source has, and takes them to be made. A directory that goes must be empty by then.
 func (w *writer) become(path string, want node, contents []byte) (edits []edit) {
 	if dir, _ := name.Split(path); path != w.root && w.nodes[dir].kind != directory {
 		return nil // ZooKeeper's nodes are the children of files
 	}
+	if w.pinned[path] { // mutant:mirror-pinned
+		return nil
+	}
 	add := func(op bastion.Op, result node, bytes int) {
 		digest := result.digest(path) - w.nodes[path].digest(path)
-		edits = append(edits, edit{op: op, path: path, bytes: 2*len(path) + bytes + editFraming, digest: digest})
+		growth := result.extent().minus(w.nodes[path].extent())
+		edits = append(edits, edit{op: op, path: path, bytes: 2*len(path) + bytes + editFraming, digest: digest, growth: growth})
 	}
 	was := w.nodes[path].kind
 	if was != want.kind && was != absent {
@@ -124,7 +153,7 @@ func (w *writer) editsFor(changes []*pb.FeedChange) (edits []edit) {
 		if c.Kind == pb.FeedChange_DELETED {
 			return node{}
 		}
-		return nodeOf(c.Stat.GetDir(), c.Stat.GetEphemeral(), c.Stat.GetChecksum())
+		return nodeOf(c.Stat.GetDir(), c.Stat.GetEphemeral(), c.Stat.GetChecksum(), int(c.Stat.GetSize()))
 	}
 	for _, c := range slices.Backward(changes) {
 		if w.nodes[c.Path].kind != wanted(c).kind {
@@ -167,6 +196,7 @@ func (w *writer) hasRoom(edits ...edit) bool {
 
 func (w *writer) append(e edit) {
 	w.record.Digest += e.digest
+	w.extent = w.extent.plus(e.growth)
 	w.bytes += e.bytes
 	if at, ok := w.writes[e.path]; ok && e.isWrite {
 		w.bytes -= w.batch[at].bytes
@@ -191,7 +221,7 @@ func (w *writer) flush(ctx context.Context) error {
 			ops = append(ops, bastion.OpSetACL(e.path, w.acl))
 		}
 	}
-	revision, err := w.cell.Commit(ctx, ops...)
+	revision, err := transfer.WithinQuota(ctx, func() (uint64, error) { return w.cell.Commit(ctx, ops...) })
 	if err != nil {
 		return err
 	}

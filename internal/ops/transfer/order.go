@@ -67,7 +67,7 @@ func (e *Export) keepOrder(l line, reached uint64, rename bool) (string, error) 
 	switch {
 	case end == "":
 	case rename:
-		return strings.TrimSuffix(below, end) + inName(0) + "-" + end, nil
+		return name.Renamed(below), nil
 	case end[:revisionDigits] > inName(reached): // mutant:import-order
 		return "", pb.Errorf(pb.Code_CONFLICT, "%s is a sequential file, and those that this cell makes next would sort before it; "+
 			"run 'bastion handover', which moves the cell's numbers up to the time of day, and if that is not enough give --rename-sequential", l.Path)
