@@ -9,6 +9,8 @@ var (
 
 var importMutants = []mutant{
 	{"import", "a staged subtree can be read", importUnseen, edit("import-hidden", "> 0", "< 0")},
+	{"import", "one that is refused removes another", catcher{"transfer", "TestARefusedImportRemovesNoOther"}, never("import-plan-first")},
+	{"import", "a merge begins though another's import is in its way", catcher{"transfer", "TestAMergeDoesNotBeginIfAnothersImportIsInItsWay"}, edit("import-anothers", "(batches)", "(nil)")},
 	{"import", "a staged node has a ZooKeeper event", importUnseen, never("import-events")},
 	{"import", "a feed is not told of a publication", importUnseen, never("import-feed")},
 	{"import", "a feed below the root is not told of it", catcher{"state", "TestAFeedBelowAStagedRootIsToldOfItsPublication"}, never("import-feed-below")},

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -126,17 +127,57 @@ func WithinQuota(ctx context.Context, write func() (uint64, error)) (uint64, err
 // Progress is told of each answer of the cell's.
 type Progress = func(format string, args ...any)
 
-// Import puts the export at a root, and returns how many nodes it has written.
+// Import puts the export at a root, and returns how many nodes it has written. It removes unfinished imports that are in its way.
 func (e *Export) Import(ctx context.Context, c *bastion.Client, root string, o Options, progress Progress) (written int, err error) {
-	if _, err := Abort(ctx, c, root, func(staged string) bool { return e.has(root, staged) }, progress); err != nil {
-		return 0, stopped(0, err)
+	removed, err := e.clearWay(ctx, c, root, o, progress)
+	if err != nil {
+		err = stopped(0, err)
+	} else {
+		written, err = e.planAndCommit(ctx, c, root, o, progress)
 	}
+	if err != nil && len(removed) > 0 {
+		err = fmt.Errorf("%w; it had removed the unfinished import to %s", err, strings.Join(removed, ", "))
+	}
+	return written, err
+}
+
+// clearWay removes the unfinished imports that are in the way, unless this one would be refused even without them.
+func (e *Export) clearWay(ctx context.Context, c *bastion.Client, root string, o Options, progress Progress) (removed []string, _ error) {
+	staged, err := Unfinished(ctx, c, root)
+	var inTheWay []string
+	for _, tree := range staged {
+		if e.has(root, tree.Path) {
+			inTheWay = append(inTheWay, tree.Path)
+		}
+	}
+	if len(inTheWay) == 0 {
+		return nil, err
+	}
+	if _, _, err := e.surveyAndPlan(ctx, c, root, o, inTheWay, progress); err != nil { // mutant:import-plan-first
+		return nil, err
+	}
+	return Abort(ctx, c, root, func(staged string) bool { return slices.Contains(inTheWay, staged) }, progress)
+}
+
+// surveyAndPlan plans as if some unfinished imports had been removed.
+func (e *Export) surveyAndPlan(ctx context.Context, c *bastion.Client, root string, o Options, without []string, progress Progress) (*Destination, []*Batch, error) {
+	to, err := Survey(ctx, c, root, func(nodes int) { progress("read %d nodes", nodes) })
+	if err != nil {
+		return nil, nil, err
+	}
+	to.overlook(without)
+	batches, err := e.Plan(to, o)
+	if err != nil {
+		return nil, nil, err
+	}
+	return to, batches, to.checkNoneStaged(batches) // mutant:import-anothers
+}
+
+func (e *Export) planAndCommit(ctx context.Context, c *bastion.Client, root string, o Options, progress Progress) (written int, err error) {
 	for range maxPlans {
 		var to *Destination
 		var batches []*Batch
-		if to, err = Survey(ctx, c, root, func(nodes int) { progress("read %d nodes", nodes) }); err == nil {
-			batches, err = e.Plan(to, o)
-		}
+		to, batches, err = e.surveyAndPlan(ctx, c, root, o, nil, progress)
 		if err != nil {
 			return 0, stopped(0, err)
 		}

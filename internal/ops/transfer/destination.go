@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"path"
 	"slices"
 
 	"github.com/tallowmere/bastion"
@@ -68,6 +69,64 @@ func (d *Destination) findBase(ctx context.Context, c *bastion.Client) error {
 		default:
 			d.baseNode = *asRead(bastion.File{Stat: stat})
 			return nil
+		}
+	}
+	return nil
+}
+
+// overlook takes the roots of unfinished imports that are about to be removed. The cell
+// refuses every step in those, so steps are rehearsed at other names in the same directories.
+func (d *Destination) overlook(staged []string) {
+	if len(staged) == 0 {
+		return
+	}
+	if d.tenant != nil { // the cell does not say what they take of the quota, so count only what surely stays
+		d.tenant.Files, d.tenant.Bytes = 0, 0
+		for _, f := range d.Tree.All() {
+			if f.Writer == d.tenant.Principal {
+				d.tenant.Files++
+				d.tenant.Bytes += uint64(f.Size)
+			}
+		}
+	}
+	standIns := map[string]string{}
+	for _, root := range staged {
+		dir, base := name.Split(root)
+		standIns[root] = path.Join(dir, rand.Text()[:min(max(len(base), 4), 16)])
+	}
+	rehearseAsIs := d.rehearse
+	d.rehearse = func(ops []*pb.Op) error {
+		ops = slices.Clone(ops)
+		for i, op := range ops {
+			for root, standIn := range standIns {
+				if name.IsWithin(op.Path, root) {
+					ops[i] = &pb.Op{Kind: op.Kind, Path: standIn + op.Path[len(root):], Acl: op.Acl, IfInstance: op.IfInstance}
+				}
+			}
+		}
+		return rehearseAsIs(ops)
+	}
+}
+
+// checkNoneStaged refuses a plan that would meet another principal's unfinished import, which a tenant can neither list nor remove.
+func (d *Destination) checkNoneStaged(batches []*Batch) error {
+	if d.tenant == nil || len(batches) <= 1 {
+		return nil
+	}
+	var checks []*pb.Op
+	for _, b := range batches {
+		for _, op := range b.Ops {
+			dir, _ := name.Split(op.Path)
+			_, exists := d.Tree.Get(op.Path)
+			_, dirExists := d.Tree.Get(dir)
+			if (op.Kind == pb.Op_MKDIR || op.Kind == pb.Op_WRITE) && !exists && dirExists {
+				checks = append(checks, &pb.Op{Kind: pb.Op_CHECK, Path: op.Path})
+			}
+		}
+	}
+	for some := range slices.Chunk(checks, pb.MaxOps-1) {
+		if err := d.rehearse(some); err != nil {
+			return err
 		}
 	}
 	return nil

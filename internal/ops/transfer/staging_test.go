@@ -220,3 +220,44 @@ func TestAnAbortDoesNotClaimAnImportThatHasJustFinished(t *testing.T) {
 		t.Errorf("it says that it has removed %v", aborted)
 	}
 }
+
+func TestARefusedImportRemovesNoOther(t *testing.T) {
+	s := newSite(t)
+	for _, dir := range []string{"/to", "/from"} {
+		s.do(bastion.OpMkdir(dir), bastion.OpSetACL(dir, bastion.ACL{Read: "*", Write: "team"}))
+	}
+	e := s.exportQueue()
+	s.do(write("/to/config", "other"))
+	s.stopAfter(2, s.alice, s.export("/from/q"), "/to/q")
+	refuses := func(c *bastion.Client, o Options, want error) {
+		t.Helper()
+		if _, err := e.Import(s.ctx, c, "/to", o, quiet); !errors.Is(err, want) || len(must(Unfinished(s.ctx, s.admin, "/"))) != 1 {
+			t.Fatalf("it gave %v, and the unfinished imports are %v", err, must(Unfinished(s.ctx, s.admin, "/")))
+		}
+	}
+	refuses(s.admin, Options{}, bastion.ErrExists)
+	refuses(s.alice, Options{}, bastion.ErrExists)
+	must(0, s.admin.SetQuota(s.ctx, "alice", bastion.Quota{Files: queueLen / 2}))
+	refuses(s.alice, Options{Overwrite: true}, bastion.ErrLimit)
+	must(0, s.admin.SetQuota(s.ctx, "alice", bastion.Quota{Files: queueLen + 2})) // too few for both
+	must(e.Import(s.ctx, s.alice, "/to", Options{Overwrite: true}, quiet))
+	if got := s.serve("/to"); got != queueLen {
+		t.Errorf("it imported %d items", got)
+	}
+}
+
+func TestAMergeDoesNotBeginIfAnothersImportIsInItsWay(t *testing.T) {
+	s := newSite(t)
+	for _, dir := range []string{"/to", "/from"} {
+		s.do(bastion.OpMkdir(dir), bastion.OpSetACL(dir, bastion.ACL{Read: "*", Write: "team"}))
+	}
+	s.do(write("/from/z/f", ""))
+	for i := range queueLen {
+		s.do(write(fmt.Sprint("/from/f", i), ""))
+	}
+	must(Commit(s.ctx, s.admin, &pb.Txn{ImportNumber: NewNumber(), Ops: []*pb.Op{{Kind: pb.Op_MKDIR, Path: "/to/z", Stage: true}}}))
+	_, err := s.export("/from").Import(s.ctx, s.alice, "/to", Options{}, quiet)
+	if seen := s.read("/to"); !errors.Is(err, bastion.ErrPermission) || len(seen) > 1 {
+		t.Errorf("it made %d nodes, and gave %v", len(seen)-1, err)
+	}
+}
