@@ -1,6 +1,7 @@
 package bastion
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -72,7 +73,7 @@ func recordOf(e *pb.HistoryEvent) Record {
 		r.Detail = "no replica has these revisions: they are too old, or were never recorded"
 	case pb.HistoryEvent_TRIMMED:
 		r.Kind = RecordGap
-		r.Detail = "events of busy paths have been dropped to make room"
+		r.Detail = cmp.Or(e.Detail, "events of busy paths have been dropped to make room")
 	}
 	return r
 }
@@ -132,16 +133,20 @@ func parseCursor(cursor string) (*pb.HistoryPosition, error) {
 }
 
 // Next returns the next events, which may be none: it returns within about a second, even if it follows.
-// Unless it does, it ends with io.EOF. After any other error nothing is lost, and it may be called again.
+// One that follows waits out an outage, as a Feed does, and any other ends with io.EOF. After any other error nothing is lost, and it may be called again.
 func (h *History) Next(ctx context.Context) (records []Record, err error) {
 	if h.err != nil {
 		return nil, h.err
 	}
-	page, err := h.client.askHistory(ctx, h.query)
+	page, err := h.client.callHistory(ctx, h.query, h.rest.Follow)
 	if err != nil {
 		return nil, err
 	}
 	q := h.query
+	if page.Search != nil {
+		h.query = &pb.HistoryQuery{Path: q.Path, Recursive: q.Recursive, SinceTime: q.SinceTime, After: q.After, Last: q.Last, Search: page.Search}
+		return nil, nil
+	}
 	h.query = &pb.HistoryQuery{Path: q.Path, Recursive: q.Recursive, SinceTime: q.SinceTime, After: page.Through, Wait: !page.More}
 	h.rest.After = cursorOf(page.Through.Value())
 	h.rest.Last = 0
@@ -194,12 +199,16 @@ func (c *Client) eventsAfter(ctx context.Context, path string, isRecursive bool,
 }
 
 func (c *Client) askHistory(ctx context.Context, q *pb.HistoryQuery) (*pb.HistoryPage, error) {
+	return c.callHistory(ctx, q, false)
+}
+
+func (c *Client) callHistory(ctx context.Context, q *pb.HistoryQuery, follows bool) (*pb.HistoryPage, error) {
 	request := &pb.Request{History: q}
 	if err := request.Validate(); err != nil {
 		return nil, err
 	}
 	reply, err := call(ctx, c, func(now clock.Instant, done func(*pb.Reply, error)) *session.Call {
-		return c.driver.session.AskHistory(now, request, done)
+		return c.driver.session.AskHistory(now, request, follows, done)
 	})
 	switch {
 	case errors.Is(err, ErrInvalid) && q.Purge == 0:

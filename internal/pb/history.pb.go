@@ -37,7 +37,7 @@ const (
 	HistoryEvent_ADMIN   HistoryEvent_Op = 8
 	HistoryEvent_PURGE   HistoryEvent_Op = 9  // the earlier events at the path and below it have no contents
 	HistoryEvent_GAP     HistoryEvent_Op = 10 // any events may be missing, from this one's revision through until
-	HistoryEvent_TRIMMED HistoryEvent_Op = 11 // likewise, but only changes and locks of some busy paths
+	HistoryEvent_TRIMMED HistoryEvent_Op = 11 // likewise, but only changes and locks of some busy paths; or, with a detail, as that says
 )
 
 // Enum value maps for HistoryEvent_Op.
@@ -148,7 +148,7 @@ func (x HistoryBlock_Trim_Scope) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HistoryBlock_Trim_Scope.Descriptor instead.
 func (HistoryBlock_Trim_Scope) EnumDescriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{6, 0, 0}
+	return file_history_proto_rawDescGZIP(), []int{7, 0, 0}
 }
 
 // A HistoryPosition orders events, by revision and then by number. It is the same at every replica.
@@ -606,8 +606,9 @@ type HistoryQuery struct {
 	Wait      bool                   `protobuf:"varint,6,opt,name=wait,proto3" json:"wait,omitempty"`                            // hold the answer, for a second at most, while there is no event
 	// Give only what is needed to undo all that followed this revision: imports, trims, and
 	// the events that replaced the nodes of that time, with their contents. A gap or a purge is MISSED.
-	AsOf          uint64 `protobuf:"varint,7,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
-	Purge         uint64 `protobuf:"fixed64,8,opt,name=purge,proto3" json:"purge,omitempty"` // for administrators: the id of a purge of the path, which is to be made
+	AsOf          uint64         `protobuf:"varint,7,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
+	Purge         uint64         `protobuf:"fixed64,8,opt,name=purge,proto3" json:"purge,omitempty"` // for administrators: the id of a purge of the path, which is to be made
+	Search        *HistorySearch `protobuf:"bytes,9,opt,name=search,proto3" json:"search,omitempty"` // with last: that of the page before
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -698,18 +699,79 @@ func (x *HistoryQuery) GetPurge() uint64 {
 	return 0
 }
 
+func (x *HistoryQuery) GetSearch() *HistorySearch {
+	if x != nil {
+		return x.Search
+	}
+	return nil
+}
+
+// A HistorySearch is how far a replica has come in counting the last events, from the end back.
+type HistorySearch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Before        *HistoryPosition       `protobuf:"bytes,1,opt,name=before,proto3" json:"before,omitempty"` // it has counted all that follow this
+	Found         uint32                 `protobuf:"varint,2,opt,name=found,proto3" json:"found,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistorySearch) Reset() {
+	*x = HistorySearch{}
+	mi := &file_history_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistorySearch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistorySearch) ProtoMessage() {}
+
+func (x *HistorySearch) ProtoReflect() protoreflect.Message {
+	mi := &file_history_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistorySearch.ProtoReflect.Descriptor instead.
+func (*HistorySearch) Descriptor() ([]byte, []int) {
+	return file_history_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *HistorySearch) GetBefore() *HistoryPosition {
+	if x != nil {
+		return x.Before
+	}
+	return nil
+}
+
+func (x *HistorySearch) GetFound() uint32 {
+	if x != nil {
+		return x.Found
+	}
+	return 0
+}
+
 type HistoryPage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Events        []*HistoryEvent        `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
 	Through       *HistoryPosition       `protobuf:"bytes,2,opt,name=through,proto3" json:"through,omitempty"` // the next query's after
 	More          bool                   `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`      // through is not the present
+	Search        *HistorySearch         `protobuf:"bytes,4,opt,name=search,proto3" json:"search,omitempty"`   // ask again with this, and ignore the rest, which has a gap for those that do not
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HistoryPage) Reset() {
 	*x = HistoryPage{}
-	mi := &file_history_proto_msgTypes[5]
+	mi := &file_history_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +783,7 @@ func (x *HistoryPage) String() string {
 func (*HistoryPage) ProtoMessage() {}
 
 func (x *HistoryPage) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[5]
+	mi := &file_history_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +796,7 @@ func (x *HistoryPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryPage.ProtoReflect.Descriptor instead.
 func (*HistoryPage) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{5}
+	return file_history_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HistoryPage) GetEvents() []*HistoryEvent {
@@ -758,6 +820,13 @@ func (x *HistoryPage) GetMore() bool {
 	return false
 }
 
+func (x *HistoryPage) GetSearch() *HistorySearch {
+	if x != nil {
+		return x.Search
+	}
+	return nil
+}
+
 // A HistoryBlock heads some events on a disk, or on their way to another replica.
 type HistoryBlock struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -779,7 +848,7 @@ type HistoryBlock struct {
 
 func (x *HistoryBlock) Reset() {
 	*x = HistoryBlock{}
-	mi := &file_history_proto_msgTypes[6]
+	mi := &file_history_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -791,7 +860,7 @@ func (x *HistoryBlock) String() string {
 func (*HistoryBlock) ProtoMessage() {}
 
 func (x *HistoryBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[6]
+	mi := &file_history_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -804,7 +873,7 @@ func (x *HistoryBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryBlock.ProtoReflect.Descriptor instead.
 func (*HistoryBlock) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{6}
+	return file_history_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HistoryBlock) GetCell() uint64 {
@@ -904,7 +973,7 @@ type HistoryBlock_Trim struct {
 
 func (x *HistoryBlock_Trim) Reset() {
 	*x = HistoryBlock_Trim{}
-	mi := &file_history_proto_msgTypes[7]
+	mi := &file_history_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +985,7 @@ func (x *HistoryBlock_Trim) String() string {
 func (*HistoryBlock_Trim) ProtoMessage() {}
 
 func (x *HistoryBlock_Trim) ProtoReflect() protoreflect.Message {
-	mi := &file_history_proto_msgTypes[7]
+	mi := &file_history_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +998,7 @@ func (x *HistoryBlock_Trim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryBlock_Trim.ProtoReflect.Descriptor instead.
 func (*HistoryBlock_Trim) Descriptor() ([]byte, []int) {
-	return file_history_proto_rawDescGZIP(), []int{6, 0}
+	return file_history_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *HistoryBlock_Trim) GetPath() string {
@@ -1027,7 +1096,7 @@ const file_history_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
 	"\tprincipal\x18\x02 \x01(\tR\tprincipal\x12\x16\n" +
 	"\x06detail\x18\x03 \x01(\tR\x06detail\x12\x14\n" +
-	"\x05purge\x18\x04 \x01(\tR\x05purge\"\xe5\x01\n" +
+	"\x05purge\x18\x04 \x01(\tR\x05purge\"\x98\x02\n" +
 	"\fHistoryQuery\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1c\n" +
 	"\trecursive\x18\x02 \x01(\bR\trecursive\x121\n" +
@@ -1037,11 +1106,16 @@ const file_history_proto_rawDesc = "" +
 	"\x04last\x18\x05 \x01(\rR\x04last\x12\x12\n" +
 	"\x04wait\x18\x06 \x01(\bR\x04wait\x12\x13\n" +
 	"\x05as_of\x18\a \x01(\x04R\x04asOf\x12\x14\n" +
-	"\x05purge\x18\b \x01(\x06R\x05purge\"\x8a\x01\n" +
+	"\x05purge\x18\b \x01(\x06R\x05purge\x121\n" +
+	"\x06search\x18\t \x01(\v2\x19.bastion.v1.HistorySearchR\x06search\"Z\n" +
+	"\rHistorySearch\x123\n" +
+	"\x06before\x18\x01 \x01(\v2\x1b.bastion.v1.HistoryPositionR\x06before\x12\x14\n" +
+	"\x05found\x18\x02 \x01(\rR\x05found\"\xbd\x01\n" +
 	"\vHistoryPage\x120\n" +
 	"\x06events\x18\x01 \x03(\v2\x18.bastion.v1.HistoryEventR\x06events\x125\n" +
 	"\athrough\x18\x02 \x01(\v2\x1b.bastion.v1.HistoryPositionR\athrough\x12\x12\n" +
-	"\x04more\x18\x03 \x01(\bR\x04more\"\x85\x05\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\x121\n" +
+	"\x06search\x18\x04 \x01(\v2\x19.bastion.v1.HistorySearchR\x06search\"\x85\x05\n" +
 	"\fHistoryBlock\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x06R\x04cell\x121\n" +
 	"\x05after\x18\x02 \x01(\v2\x1b.bastion.v1.HistoryPositionR\x05after\x125\n" +
@@ -1081,7 +1155,7 @@ func file_history_proto_rawDescGZIP() []byte {
 }
 
 var file_history_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_history_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_history_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_history_proto_goTypes = []any{
 	(HistoryEvent_Op)(0),         // 0: bastion.v1.HistoryEvent.Op
 	(HistoryBlock_Trim_Scope)(0), // 1: bastion.v1.HistoryBlock.Trim.Scope
@@ -1090,25 +1164,29 @@ var file_history_proto_goTypes = []any{
 	(*PastNode)(nil),             // 4: bastion.v1.PastNode
 	(*Act)(nil),                  // 5: bastion.v1.Act
 	(*HistoryQuery)(nil),         // 6: bastion.v1.HistoryQuery
-	(*HistoryPage)(nil),          // 7: bastion.v1.HistoryPage
-	(*HistoryBlock)(nil),         // 8: bastion.v1.HistoryBlock
-	(*HistoryBlock_Trim)(nil),    // 9: bastion.v1.HistoryBlock.Trim
+	(*HistorySearch)(nil),        // 7: bastion.v1.HistorySearch
+	(*HistoryPage)(nil),          // 8: bastion.v1.HistoryPage
+	(*HistoryBlock)(nil),         // 9: bastion.v1.HistoryBlock
+	(*HistoryBlock_Trim)(nil),    // 10: bastion.v1.HistoryBlock.Trim
 }
 var file_history_proto_depIdxs = []int32{
-	0, // 0: bastion.v1.HistoryEvent.op:type_name -> bastion.v1.HistoryEvent.Op
-	4, // 1: bastion.v1.HistoryEvent.old:type_name -> bastion.v1.PastNode
-	2, // 2: bastion.v1.HistoryQuery.after:type_name -> bastion.v1.HistoryPosition
-	3, // 3: bastion.v1.HistoryPage.events:type_name -> bastion.v1.HistoryEvent
-	2, // 4: bastion.v1.HistoryPage.through:type_name -> bastion.v1.HistoryPosition
-	2, // 5: bastion.v1.HistoryBlock.after:type_name -> bastion.v1.HistoryPosition
-	2, // 6: bastion.v1.HistoryBlock.through:type_name -> bastion.v1.HistoryPosition
-	9, // 7: bastion.v1.HistoryBlock.trims:type_name -> bastion.v1.HistoryBlock.Trim
-	1, // 8: bastion.v1.HistoryBlock.Trim.scope:type_name -> bastion.v1.HistoryBlock.Trim.Scope
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	0,  // 0: bastion.v1.HistoryEvent.op:type_name -> bastion.v1.HistoryEvent.Op
+	4,  // 1: bastion.v1.HistoryEvent.old:type_name -> bastion.v1.PastNode
+	2,  // 2: bastion.v1.HistoryQuery.after:type_name -> bastion.v1.HistoryPosition
+	7,  // 3: bastion.v1.HistoryQuery.search:type_name -> bastion.v1.HistorySearch
+	2,  // 4: bastion.v1.HistorySearch.before:type_name -> bastion.v1.HistoryPosition
+	3,  // 5: bastion.v1.HistoryPage.events:type_name -> bastion.v1.HistoryEvent
+	2,  // 6: bastion.v1.HistoryPage.through:type_name -> bastion.v1.HistoryPosition
+	7,  // 7: bastion.v1.HistoryPage.search:type_name -> bastion.v1.HistorySearch
+	2,  // 8: bastion.v1.HistoryBlock.after:type_name -> bastion.v1.HistoryPosition
+	2,  // 9: bastion.v1.HistoryBlock.through:type_name -> bastion.v1.HistoryPosition
+	10, // 10: bastion.v1.HistoryBlock.trims:type_name -> bastion.v1.HistoryBlock.Trim
+	1,  // 11: bastion.v1.HistoryBlock.Trim.scope:type_name -> bastion.v1.HistoryBlock.Trim.Scope
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_history_proto_init() }
@@ -1122,7 +1200,7 @@ func file_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_history_proto_rawDesc), len(file_history_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -28,10 +28,11 @@ var undoMutants = []mutant{
 	{"H1", "a flood makes a hole in every path's history", undoFlood, never("H1-thin")},
 	{"H1", "what a flood has lost is not shown", undoFlood, skip("H1-thinned")},
 
-	{"H2", "the right of today is enough", undoRights, edit("H2-then", "v.wasReader(readers, then)", `readers != "?"`)},
+	{"H2", "the right of today is enough", undoRights, edit("H2-then", "v.wasReader(readers, then)", `verdictOf(readers != "?")`)},
 	{"H2", "the right of that time is enough", undoRights, skip("H2-now")},
 	{"H2", "a new node lends its ACL to the last one of its name", catcher{"history", "TestANewFileDoesNotOpenThePastOfAnOldOneOfItsName"}, edit("H2-instance", " && g.Instance <= instance", "")},
 	{"H2", "a list still counts just after its deletion", catcher{"history", "TestADeletedListAdmitsNobodyToWhatWasWrittenWithItsDeletion"}, never("H2-replaced")},
+	{"H2", "a right that is unknown is taken to be refused", catcher{"history", "TestAReaderIsToldOfEveryEventThatItMaySeeAndGivenNoOther"}, never("H2-unknown")},
 	{"H2", "hidden events count among the last", catcher{"history", "TestTheLastEventsAreTheLastThatTheReaderMaySee"}, always("H2-last")},
 	{"H1", "a change of ACL beside a write is not shown", catcher{"history", "TestAChangeOfACLBesideAWriteIsShown"}, never("H1-acl-beside-write")},
 	{"H3", "a file comes back with whatever ACL its directory has by then", catcher{"history", "TestARevertFailsIfTheACLThatAFileWouldInheritChanges"}, skip("H3-inherited")},

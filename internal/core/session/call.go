@@ -284,7 +284,7 @@ func (t *callTable) receive(r *pb.Reply, f *pb.ServerFrame) (expired bool) {
 		return true
 	case r.Error.GetShed() && (c.request.Timeout > 0 || c.request.MayShed) && !c.mayHaveArrived(): // mutant:F3-shed
 		t.shed(c, retryAfter)
-	case code == pb.Code_OVERLOADED, r.Feed != nil && t.lease.state == Jeopardy: // no read is answered then (P5)
+	case code == pb.Code_OVERLOADED, (r.Feed != nil || r.History != nil) && t.lease.state == Jeopardy: // no read is answered then (P5)
 		c.backoff = min(max(2*c.backoff, minBackoff, retryAfter), maxBackoff)
 		t.retryLater(c)
 	case c.listing != nil && r.Answer != nil:

@@ -1,6 +1,7 @@
 package session_test
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"testing"
@@ -108,5 +109,18 @@ func TestNoTreeIsReadInJeopardy(t *testing.T) {
 	c.Tick(c.now)
 	if c.feed(t, pageOf(10, 10)); !isAnswered || !tree.IsWhole() {
 		t.Error("the reading did not end with the jeopardy")
+	}
+}
+
+func TestOnlyAFollowerOfTheHistoryWaitsOutJeopardy(t *testing.T) {
+	c := open(0)
+	errs := map[bool]error{}
+	for _, follows := range []bool{false, true} {
+		c.AskHistory(c.now, &pb.Request{History: &pb.HistoryQuery{Path: "/"}}, follows, func(_ *pb.Reply, err error) { errs[follows] = err })
+	}
+	c.now = askedAt.Add(sessionLease)
+	c.Tick(c.now)
+	if _, hasEnded := errs[true]; hasEnded || !errors.Is(errs[false], session.ErrJeopardy) {
+		t.Errorf("they ended with %v", errs)
 	}
 }

@@ -6,7 +6,12 @@ import (
 )
 
 // AskHistory makes a request that has a HistoryQuery. It may take seconds, which says nothing against the proxy.
-func (s *Session) AskHistory(now clock.Instant, r *pb.Request, done func(*pb.Reply, error)) *Call {
+// In jeopardy it fails, unless its caller follows the history: then it waits, as a feed does.
+func (s *Session) AskHistory(now clock.Instant, r *pb.Request, follows bool, done func(*pb.Reply, error)) *Call {
 	s.advance(now)
-	return s.calls.submit(&Call{request: r, window: &s.calls.reads, mayBlock: true, done: done})
+	c := &Call{request: r, mayBlock: true, done: done}
+	if !follows {
+		c.window = &s.calls.reads
+	}
+	return s.calls.submit(c)
 }

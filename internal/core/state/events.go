@@ -21,11 +21,14 @@ const ActVersion = 8
 const (
 	// maxUntakenEvents bounds the memory that events take while saves are held up. The older ones then become a gap.
 	maxUntakenEvents = 1 << 18
-	// A node whose readers take more to describe, as a long ZooKeeper ACL does, has its past shown only to administrators.
+	// A node whose readers take more to describe, as a long ZooKeeper ACL does, has UnknownReaders.
 	maxEventReaders = 1 << 10
 	// So many events, and old nodes, are allocated at once.
 	eventSlab = 32
 )
+
+// UnknownReaders stands in an event for readers that were too long to keep. ListOf finds nobody in it.
+const UnknownReaders = zkReadersMark + zkReadersMark + "?"
 
 // Events is all that happened between two positions. If an old node has contents that are
 // not with it, they are in the store at ContentsKey until the Changes of these Events are saved.
@@ -205,10 +208,13 @@ func (l *eventLog) noteChange(op pb.HistoryEvent_Op, d *draft, path string, old,
 }
 
 func eventReaders(readers string) []byte {
-	if len(readers) > maxEventReaders {
+	switch {
+	case len(readers) <= maxEventReaders:
+		return asBytes(readers)
+	case aclNameIn(readers) == "":
 		return nil
 	}
-	return asBytes(readers)
+	return asBytes(UnknownReaders)
 }
 
 func (l *eventLog) describe(n *node) *pb.PastNode {

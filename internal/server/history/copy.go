@@ -1,9 +1,11 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -67,7 +69,7 @@ func (h *History) askForCopy(ctx context.Context, from *pb.Address, wanted span)
 	return h.cell.Call(ctx, from, &pb.HistoryCall{Copy: &pb.HistoryBlock{After: wanted.after.Proto(), Through: wanted.through.Proto(), Newest: h.expiry()}})
 }
 
-// findCopy returns the peer that has the earliest part of a hole, which is the master only if no other does, and its first page.
+// findCopy returns the peer that has most of the earliest part of a hole, which is the master only if no other does, and its first page.
 func (h *History) findCopy(ctx context.Context, hole span) (from *pb.Address, first *pb.HistoryReply, allLack bool) {
 	peers, master := h.cell.Peers()
 	replies := make([]*pb.HistoryReply, len(peers))
@@ -77,7 +79,7 @@ func (h *History) findCopy(ctx context.Context, hole span) (from *pb.Address, fi
 	for i, peer := range peers {
 		asking.Go(func() {
 			replies[i], _ = h.askForCopy(ctx, peer, hole) // one that fails is asked again
-			if replies[i].GetCopied() != nil && replies[i].Copied.After.Value() == hole.after && peer != master {
+			if isWholeFrom(hole.after, replies[i]) && peer != master {
 				cancel() // no other can do better
 			}
 		})
@@ -87,33 +89,60 @@ func (h *History) findCopy(ctx context.Context, hole span) (from *pb.Address, fi
 	for i, reply := range replies {
 		if reply.GetCopied() == nil {
 			allLack = allLack && reply != nil && !reply.End.Value().Before(hole.through)
-			continue
-		}
-		order := reply.Copied.After.Value().Compare(first.GetCopied().GetAfter().Value())
-		if first == nil || order < 0 || order == 0 && from == master {
+		} else if first == nil || compareCopies(reply, first) > 0 || from == master && compareCopies(reply, first) == 0 {
 			from, first = peers[i], reply
 		}
 	}
 	return from, first, allLack && from == nil
 }
 
-// copyFrom makes one segment of a peer's pages.
+// isWholeFrom reports whether a page, which may be nil, has every event from a position to its end.
+func isWholeFrom(after pb.Position, page *pb.HistoryReply) bool {
+	return page.GetCopied() != nil && page.Copied.After.Value() == after && len(page.Copied.Trims) == 0
+}
+
+// compareCopies is positive if a is the better page: it begins earlier, or has no trims, or has more of the events that both cover.
+func compareCopies(a, b *pb.HistoryReply) int {
+	through := earlier(a.Copied.Through.Value(), b.Copied.Through.Value())
+	count := func(page *pb.HistoryReply) int {
+		events := page.Page.GetEvents()
+		return sort.Search(len(events), func(i int) bool { return through.Before(events[i].Position()) })
+	}
+	return cmp.Or(
+		b.Copied.After.Value().Compare(a.Copied.After.Value()),
+		min(len(b.Copied.Trims), 1)-min(len(a.Copied.Trims), 1),
+		count(a)-count(b),
+	)
+}
+
+// copyFrom fills the first part of a hole.
 func (h *History) copyFrom(ctx context.Context, from *pb.Address, page *pb.HistoryReply, hole span, builder *blockBuilder) error {
 	room, cancel := context.WithTimeout(ctx, lateAfter)
 	defer cancel()
 	if !h.awaitRoom(room) {
 		return errNoRoom
 	}
-	w := h.newSegment(page.Copied.After.Value(), true, builder)
-	oldest, purges := page.Copied.Oldest, len(h.snapshot().purges)
-	for page.GetCopied() != nil && page.Copied.After.Value() == w.reached && h.isNear(page.Copied.Oldest, oldest) {
-		if err := h.addCopied(w, page); err != nil {
+	s, err := h.fetch(ctx, from, page, hole, builder)
+	if s != nil {
+		h.replace(s)
+		h.wakeKeeper()
+	}
+	return err
+}
+
+// fetch makes one segment of a peer's pages. It stops at any file with trims but the first, since another peer may have that whole.
+// It makes none if it hears of a purge meanwhile, since the keeper erases nothing in a draft.
+func (h *History) fetch(ctx context.Context, from *pb.Address, page *pb.HistoryReply, hole span, builder *blockBuilder) (*segment, error) {
+	first, purges := page.Copied, len(h.snapshot().purges)
+	w := h.newSegment(first.After.Value(), true, builder)
+	follows := func(next *pb.HistoryBlock) bool {
+		isOfFirstFile := len(first.Trims) > 0 && next.GetOldest() == first.Oldest && next.GetNewest() == first.Newest
+		return next != nil && next.After.Value() == w.reached && h.isNear(next.Oldest, first.Oldest) && (len(next.Trims) == 0 || isOfFirstFile)
+	}
+	for follows(page.GetCopied()) {
+		if err := h.addCopied(w, page); err != nil || len(h.snapshot().purges) > purges {
 			w.discard()
-			return err
-		}
-		if len(h.snapshot().purges) > purges { // the keeper erases nothing in a draft, so the hole is begun again
-			w.discard()
-			return nil
+			return nil, err
 		}
 		if w.reached == hole.through || w.size() >= h.segmentBytes() {
 			break
@@ -124,11 +153,9 @@ func (h *History) copyFrom(ctx context.Context, from *pb.Address, page *pb.Histo
 	s, err := w.finish(h.trimBytes())
 	if err != nil {
 		w.discard()
-		return err
+		return nil, err
 	}
-	h.replace(s)
-	h.wakeKeeper()
-	return nil
+	return s, nil
 }
 
 func (h *History) addCopied(w *segmentWriter, page *pb.HistoryReply) error {

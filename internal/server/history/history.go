@@ -285,17 +285,16 @@ func (h *History) await(ctx context.Context, holds func() bool) bool {
 	}
 }
 
-// replace puts a segment, unless it is nil, in place of some that have the same ids or others.
-func (h *History) replace(s *segment, old ...*segment) {
+// replace puts a segment in place of some that have the same ids or others.
+func (h *History) replace(s *segment, old ...*segment) { h.replaceAll([]*segment{s}, old) }
+
+func (h *History) replaceAll(fresh, old []*segment) {
 	h.update(func() {
 		segments := slices.DeleteFunc(slices.Clone(h.files.segments), func(one *segment) bool {
 			return slices.ContainsFunc(old, func(o *segment) bool { return o.id == one.id })
 		})
-		if s != nil {
-			segments = append(segments, s)
-			sortSegments(segments)
-		}
-		h.files.segments = segments
+		h.files.segments = append(segments, fresh...)
+		sortSegments(h.files.segments)
 	})
 }
 

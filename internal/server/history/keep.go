@@ -29,16 +29,19 @@ type keeper struct {
 	counted map[uint64]bool // the segments, by id, that are in the usage
 	checked map[uint64]int  // for each, how many of the purges it is known to obey
 	passes  int             // that trims have made over the segments
+
+	mendAttempts   map[uint64]mendAttempt // by segment
+	droppedAtLimit int64                  // the limit when it last dropped a file for want of room, or zero
 }
 
 func newKeeper(h *History) *keeper {
-	return &keeper{History: h, builder: newBlockBuilder(), counted: map[uint64]bool{}, checked: map[uint64]int{}}
+	return &keeper{History: h, builder: newBlockBuilder(), counted: map[uint64]bool{}, checked: map[uint64]int{}, mendAttempts: map[uint64]mendAttempt{}}
 }
 
 func (k *keeper) run(ctx context.Context) {
 	for {
 		k.measure()
-		for _, step := range []func(context.Context) error{k.dropDamaged, k.expire, k.erase, k.trim, k.merge} {
+		for _, step := range []func(context.Context) error{k.dropDamaged, k.expire, k.erase, k.trim, k.merge, k.mend} {
 			if err := step(ctx); err != nil {
 				k.report(err)
 				k.forgetUsage()
@@ -97,12 +100,13 @@ func (k *keeper) dropDamaged(ctx context.Context) error {
 	return nil
 }
 
-// swap puts a segment, unless it is nil, in place of others, and deletes their files.
-func (k *keeper) swap(ctx context.Context, s *segment, old ...*segment) error {
-	k.replace(s, old...)
+// swap puts some segments in place of others, and deletes their files.
+func (k *keeper) swap(ctx context.Context, fresh []*segment, old ...*segment) error {
+	k.replaceAll(fresh, old)
 	for _, o := range old {
 		delete(k.counted, o.id)
 		delete(k.checked, o.id)
+		delete(k.mendAttempts, o.id)
 		if err := k.dir.fs.Remove(k.dir.pathOf(o.id)); err != nil && !errors.Is(err, os.ErrNotExist) {
 			return err
 		}
@@ -147,7 +151,7 @@ func (k *keeper) rewrite(ctx context.Context, old []*segment, drops func(*record
 	}
 	k.counted[s.id] = isCounted
 	k.checked[s.id] = len(purges)
-	return k.swap(ctx, s, old...)
+	return k.swap(ctx, []*segment{s}, old...)
 }
 
 // sift gives a writer a segment's trims, and adds to them the records that are dropped. It passes on the others, with their contents.
@@ -340,7 +344,10 @@ func (k *keeper) trim(ctx context.Context) error {
 		func() (bool, error) { return k.trimOldest(ctx, segments, math.MaxInt, worthTrimming) },
 		func() (bool, error) { return k.mergeSome(ctx) }, // files that have little but their trims
 		func() (bool, error) { return k.trimOldest(ctx, segments, math.MaxInt, 0) },
-		func() (bool, error) { return true, k.dropOldest(ctx, segments[0]) }, // it is full of what is never trimmed
+		func() (bool, error) { // it is full of what is never trimmed
+			k.droppedAtLimit = max(limit, 1)
+			return true, k.dropOldest(ctx, segments[0])
+		},
 	} {
 		if hasMadeRoom, err := makeRoom(); err != nil {
 			return err

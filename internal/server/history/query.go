@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -14,6 +16,8 @@ const (
 	// A page ends at either of these, however few events it has.
 	pageBytes = 512 << 10
 	pageTime  = beat / 4
+	// searchTime is how long one call looks for the last events.
+	searchTime = beat / 2
 )
 
 // A pager makes one page.
@@ -28,6 +32,9 @@ type pager struct {
 	events   []*pb.HistoryEvent
 	bytes    int
 	deadline time.Time
+
+	unjudged *pb.HistoryEvent // the gap for events whose rights are unknown, until another event follows
+	nextTrim *pb.HistoryEvent // the first trim that does not begin the page, and so ends it
 }
 
 // scan makes the page that follows a position.
@@ -52,30 +59,36 @@ func (p *pager) page() (*pb.HistoryPage, error) {
 	if err := p.viewer.permitRoot(); err != nil {
 		return nil, err
 	}
-	if err := p.begin(); err != nil {
+	for _, s := range p.files.segments {
+		if s.newest >= p.query.SinceTime {
+			break
+		}
+		p.after = later(p.after, s.through)
+	}
+	if search, err := p.skipToLast(); err != nil || search != nil {
+		return p.unfinished(search), err
+	}
+	if err := p.checkWhole(); err != nil {
+		return nil, err
+	}
+	if err := p.viewer.permitRootThen(); err != nil { // only now, since this replica may be copying what says so
 		return nil, err
 	}
 	p.reached = p.after
 	if err := p.addSegments(); err != nil && !errors.Is(err, errPageIsFull) {
 		return nil, err
 	}
-	events := slices.DeleteFunc(p.events, func(e *pb.HistoryEvent) bool { return p.reached.Before(e.Position()) }) // trims that lie ahead
+	if p.nextTrim != nil {
+		p.reached = earlier(p.reached, p.nextTrim.Position())
+	}
+	events := slices.DeleteFunc(p.events, func(e *pb.HistoryEvent) bool { return p.reached.Before(e.Position()) })
 	slices.SortStableFunc(events, func(a, b *pb.HistoryEvent) int { return a.Position().Compare(b.Position()) })
 	return &pb.HistoryPage{Events: events, Through: p.reached.Proto(), More: p.reached.Before(p.files.end())}, nil
 }
 
-// begin moves the page's start as far on as the query allows, and refuses what this replica cannot answer.
-func (p *pager) begin() error {
+// checkWhole refuses what this replica cannot answer.
+func (p *pager) checkWhole() error {
 	q := p.query
-	for _, s := range p.files.segments {
-		if s.newest >= q.SinceTime {
-			break
-		}
-		p.after = later(p.after, s.through)
-	}
-	if err := p.skipToLast(); err != nil {
-		return err
-	}
 	needed := p.after
 	if q.AsOf != 0 {
 		needed = pb.EndOfRevision(q.AsOf)
@@ -121,34 +134,51 @@ func (p *pager) wantsRecord(r *record) bool {
 }
 
 // skipToLast counts events back from the end, if the query wants only the last few. It counts
-// only those that the viewer sees, and makes do with fewer if the others take too long to pass.
-func (p *pager) skipToLast() error {
-	left, giveUpAt := int(p.query.Last), time.Now().Add(beat)
+// only those that the viewer sees. If the others take too long to pass, it returns how far it has come.
+func (p *pager) skipToLast() (unfinished *pb.HistorySearch, _ error) {
+	search := &pb.HistorySearch{Before: p.files.end().Proto()}
+	if p.query.Search != nil {
+		search = proto.CloneOf(p.query.Search)
+	}
+	isLate, giveUpAt := false, time.Now().Add(searchTime)
 	for _, s := range slices.Backward(p.files.segments) {
-		for i := len(s.blocks) - 1; i >= 0 && left > 0; i-- {
-			b := &s.blocks[i]
-			if !p.wantsBlock(b) {
+		for i := len(s.blocks) - 1; i >= 0 && search.Found < p.query.Last; i-- {
+			b, before := &s.blocks[i], search.Before.Value()
+			if !b.After.Value().Before(before) || !p.wantsBlock(b) {
 				continue
 			}
-			if p.viewer != nil && time.Now().After(giveUpAt) {
-				p.after = b.Through.Value()
-				return nil
+			if isLate {
+				return search, nil
 			}
 			records, err := p.seenRecords(s, b)
 			if err != nil {
-				return err
+				return nil, err
 			}
-			if left <= len(records) {
+			records = slices.DeleteFunc(records, func(r record) bool { return before.Before(r.at) })
+			if left := int(p.query.Last - search.Found); left <= len(records) {
 				first := records[len(records)-left].at
 				p.after = pb.Position{Revision: first.Revision, Number: first.Number - 1}
 			}
-			left -= len(records)
+			search.Found += uint32(len(records))
+			search.Before = b.After
+			isLate = time.Now().After(giveUpAt)
 		}
 	}
-	return nil
+	return nil, nil
 }
 
-// seenRecords returns those of a block that the query is for, and the viewer may see.
+// unfinished returns the page for a search that is to go on, or nil. A client that cannot go on with it is shown a gap.
+func (p *pager) unfinished(search *pb.HistorySearch) *pb.HistoryPage {
+	if search == nil {
+		return nil
+	}
+	gap := &pb.HistoryEvent{
+		Op: pb.HistoryEvent_TRIMMED, Path: p.query.Path, Revision: p.after.Revision, Number: p.after.Number, Until: search.Before.Revision, Time: timeOfDay(),
+	}
+	return &pb.HistoryPage{Events: []*pb.HistoryEvent{gap}, Through: search.Before, More: true, Search: search}
+}
+
+// seenRecords returns those of a block that the query is for, but for those that the viewer is known not to see.
 func (p *pager) seenRecords(s *segment, b *block) (seen []record, err error) {
 	var records []record
 	if err := p.history.read(s, func(f segmentFile) (err error) { records, err = b.readRecords(f, new(blockRoom)); return err }); err != nil {
@@ -164,11 +194,11 @@ func (p *pager) seenRecords(s *segment, b *block) (seen []record, err error) {
 		if err != nil {
 			return nil, err
 		}
-		isSeen, err := p.viewer.sees(e)
+		right, err := p.viewer.sees(e)
 		if err != nil {
 			return nil, err
 		}
-		if isSeen {
+		if right != no {
 			seen = append(seen, r)
 		}
 	}
@@ -184,7 +214,7 @@ func (p *pager) addSegments() error {
 			if p.after.Before(p.reached) { // a gap only begins a page, so that the proxy can ask others for that
 				return errPageIsFull
 			}
-			p.addGap(pb.HistoryEvent_GAP, revisions{p.reached.Revision, s.after.Revision}, s.oldest)
+			p.events = append(p.events, p.gap(pb.HistoryEvent_GAP, revisions{p.reached.Revision, s.after.Revision}, s.oldest))
 			p.reached = s.after
 		}
 		if s.trims.concerns(p.query) || slices.ContainsFunc(s.blocks, func(b block) bool { return p.wantsBlock(&b) }) {
@@ -192,14 +222,16 @@ func (p *pager) addSegments() error {
 				return err
 			}
 		}
-		p.reached = s.through
+		if p.reached = s.through; p.nextTrim != nil {
+			return errPageIsFull
+		}
 	}
 	return nil
 }
 
-func (p *pager) addGap(op pb.HistoryEvent_Op, missing revisions, time uint64) {
+func (p *pager) gap(op pb.HistoryEvent_Op, missing revisions, time uint64) *pb.HistoryEvent {
 	at := later(p.reached, pb.Position{Revision: missing.from})
-	p.events = append(p.events, &pb.HistoryEvent{Op: op, Path: p.query.Path, Revision: at.Revision, Number: at.Number, Until: missing.until, Time: time})
+	return &pb.HistoryEvent{Op: op, Path: p.query.Path, Revision: at.Revision, Number: at.Number, Until: missing.until, Time: time}
 }
 
 func (p *pager) addSegment(f segmentFile) error {
@@ -210,6 +242,10 @@ func (p *pager) addSegment(f segmentFile) error {
 		records = slices.DeleteFunc(records, func(r record) bool { return !p.wantsRecord(&r) })
 		p.viewer.lookAhead(records)
 		for i := range records {
+			if p.nextTrim != nil && p.nextTrim.Position().Before(records[i].at) {
+				p.reached = p.nextTrim.Position()
+				return errPageIsFull
+			}
 			load := func() (_ []byte, err error) {
 				if r := &records[i]; len(r.contents) < r.size && p.query.Recursive { // the next are likely to be wanted too
 					err = b.loadContents(f, records[i:])
@@ -251,10 +287,29 @@ func (p *pager) addTrims(f segmentFile) error {
 		}
 		all = revisions{min(all.from, t.From), max(all.until, t.Until)}
 	}
-	if all.until != 0 {
-		p.addGap(pb.HistoryEvent_TRIMMED, revisions{min(all.from, f.through.Revision), all.until}, f.oldest)
+	if all.until == 0 {
+		return err
+	}
+	gap := p.gap(pb.HistoryEvent_TRIMMED, revisions{min(all.from, f.through.Revision), all.until}, f.oldest)
+	if p.after.Before(gap.Position()) { // like a hole, it only begins a page
+		p.nextTrim = gap
+	} else {
+		p.events = append(p.events, gap)
 	}
 	return err
+}
+
+// addUnjudged shows a gap in place of an event that the viewer may have had the right to.
+func (p *pager) addUnjudged(e *pb.HistoryEvent) {
+	if p.unjudged == nil {
+		p.unjudged = &pb.HistoryEvent{
+			Op: pb.HistoryEvent_TRIMMED, Path: p.query.Path, Revision: e.Revision, Number: e.Number, Time: e.Time,
+			Detail: "the history no longer has the lists or ACLs that say whether you could read these events",
+		}
+		p.events = append(p.events, p.unjudged)
+		p.bytes += p.unjudged.SizeVT()
+	}
+	p.unjudged.Until = e.Revision
 }
 
 func (p *pager) addRecord(r *record, loadContents func() ([]byte, error)) error {
@@ -267,15 +322,19 @@ func (p *pager) addRecord(r *record, loadContents func() ([]byte, error)) error 
 	if q.AsOf != 0 && !isUndone && e.Op != pb.HistoryEvent_IMPORT && e.Detail != pb.ZooKeeperDetail {
 		return nil
 	}
-	isSeen, err := p.viewer.sees(e)
+	right, err := p.viewer.sees(e)
 	switch {
 	case err != nil:
 		return err
-	case !isSeen && q.AsOf != 0:
-		return p.viewer.refusal()
-	case !isSeen:
+	case right != yes && q.AsOf != 0:
+		return p.viewer.require(right)
+	case right == unknown:
+		p.addUnjudged(e)
+		return nil
+	case right == no:
 		return nil
 	}
+	p.unjudged = nil
 	e.Readers, e.Act = nil, 0
 	if isUndone {
 		e.Old.Contents, err = loadContents()

@@ -36,9 +36,13 @@ type member struct {
 	cfg       Config
 	stop      func()
 	isLearner bool
+	guard     func(path string) (readers string) // if it is set, the state has applied all
+	aclSetAt  uint64
 }
 
 var administrator = &pb.Principal{Name: "root", Role: pb.Principal_ADMIN}
+
+var alice = &pb.Principal{Name: "alice", Role: pb.Principal_CLIENT}
 
 func newRig(t *testing.T, members int, cfg Config) *rig {
 	r := &rig{t: t, index: 1, revision: 1, written: map[string]*pb.PastNode{}, pathAt: map[uint64]string{}}
@@ -87,8 +91,14 @@ func (m *member) ProposeAct(*pb.Act) *pb.Error { return nil }
 func (m *member) SaveSoon()                    {}
 func (m *member) HasIssued(uint64) bool        { return true }
 
-// Guards are those of a state that has applied nothing, and lets everybody read.
-func (m *member) Guards(paths []string, _ string) ([]state.Guard, uint64) {
+// Guards are those of a state that has applied nothing, and lets everybody read, unless the member has a guard.
+func (m *member) Guards(paths []string, _ string) (guards []state.Guard, revision uint64) {
+	if m.guard != nil {
+		for _, path := range paths {
+			guards = append(guards, state.Guard{Exists: true, Readers: m.guard(path), ACLGeneration: m.aclSetAt})
+		}
+		return guards, m.rig.revision
+	}
 	return slices.Repeat([]state.Guard{{Exists: true, Readers: pb.Everyone}}, len(paths)), 1
 }
 
@@ -148,6 +158,7 @@ func (r *rig) give(s Save, changes ...change) {
 		r.pathAt[r.revision] = c.path
 		e := &pb.HistoryEvent{Op: c.op, Path: c.path, Revision: r.revision, Number: pb.FirstNumberIn(r.index) + uint64(i), Act: c.act}
 		e.Time = state.StampOf(time.Now().Add(-c.age))
+		e.Readers = []byte(pb.Everyone)
 		if c.value != nil {
 			e.Old = r.written[c.path]
 			r.written[c.path] = &pb.PastNode{
@@ -168,7 +179,7 @@ func (r *rig) give(s Save, changes ...change) {
 // copyOf shares the contents.
 func copyOf(events []*pb.HistoryEvent) (copies []*pb.HistoryEvent) {
 	for _, e := range events {
-		c := &pb.HistoryEvent{Op: e.Op, Path: e.Path, Revision: e.Revision, Number: e.Number, Time: e.Time, Act: e.Act}
+		c := &pb.HistoryEvent{Op: e.Op, Path: e.Path, Revision: e.Revision, Number: e.Number, Time: e.Time, Act: e.Act, Readers: e.Readers}
 		if n := e.Old; n != nil {
 			c.Old = &pb.PastNode{Generation: n.Generation, HasContents: true, Contents: n.Contents, Size: n.Size, Checksum: n.Checksum}
 		}

@@ -231,3 +231,58 @@ func TestWhatOneReplicaStillHasIsNoGap(t *testing.T) {
 	c.wantAt(client, "/f", then, value)
 	c.wantHistory(client, "/f", "root put /f", "root put /f")
 }
+
+func TestWhatOneReplicaHasTrimmedIsNoGap(t *testing.T) {
+	c := startCell(t, 3, replica.Config{})
+	for i := range 2 {
+		c.Configs[i].HistoryMiB = 4
+		is(t, c.Replicas[i].Close(), nil)
+		is(t, c.Restart(i), nil)
+		_, err := c.AwaitHealthy()
+		is(t, err, nil)
+	}
+	_, err := admin.Cell{Addrs: c.Addrs()}.HandOver(c.ctx, c.Configs[2].Name) // and so it is asked last
+	is(t, err, nil)
+	first := strings.Repeat("the first value", 10<<10)
+	c.do(write("/f", first))
+	for range 40 {
+		c.do(write("/f", strings.Repeat("v", 200<<10)))
+	}
+	c.until("two have trimmed it", func() bool { return !c.hasOnDisk(0, first) && !c.hasOnDisk(1, first) })
+	c.wantHistory(c.root, "/f", slices.Repeat([]string{"root put /f"}, 41)...)
+}
+
+func TestManyFollowersStarveNeitherOneAnotherNorARead(t *testing.T) {
+	c := startCell(t, 1, replica.Config{})
+	good := c.do(write("/f", "good"))
+	var following, waiting sync.WaitGroup
+	ctx, cancel := context.WithTimeout(c.ctx, testcell.Timeout)
+	defer following.Wait()
+	defer cancel()
+	const followers = 40
+	heard := make(chan struct{}, followers)
+	for range followers {
+		h := c.root.History(bastion.HistoryQuery{Path: "/f", After: fmt.Sprint(good), Follow: true})
+		_, err := h.Next(ctx)
+		is(t, err, nil)
+		waiting.Add(1)
+		following.Go(func() {
+			for waiting.Done(); ctx.Err() == nil; {
+				if records, _ := h.Next(ctx); len(records) > 0 {
+					heard <- struct{}{}
+				}
+			}
+		})
+	}
+	waiting.Wait()
+	c.do(write("/f", "bad"))
+	for range followers {
+		select {
+		case <-heard:
+		case <-ctx.Done():
+			t.Fatal("a follower has heard nothing")
+		}
+	}
+	_, err := c.root.ReadAt(ctx, "/f", good)
+	is(t, err, nil)
+}

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -19,7 +20,12 @@ const (
 	// A principal may have so many questions under way, while all have fewer than the second number. Each may hold a page.
 	maxOwnQuestions = 16
 	maxQuestions    = 64
-	maxIdleConns    = 4 // to each replica
+	// A question that waits for events has a place of its own kind. So many more may wait here, and then ask without waiting.
+	maxOwnPollers = 1 << 10
+	maxPollers    = 1 << 12
+	pollDelay     = pb.HistoryCallTime / 4
+
+	maxIdleConns = 4 // to each replica
 )
 
 var (
@@ -31,9 +37,16 @@ var (
 type historyCalls struct {
 	mu        sync.Mutex
 	idle      map[string][]*wire.Conn // by replica
-	questions map[string]int          // by principal
-	total     int
-	preferred string // the replica that last answered
+	preferred string                  // the replica that last answered
+
+	questions, waiters, pollers places
+}
+
+// places counts those that are taken. The zero places has none.
+type places struct {
+	mu          sync.Mutex
+	byPrincipal map[string]int
+	total       int
 }
 
 func isHistoryRequest(r *pb.Request) bool { return r.GetHistory() != nil }
@@ -48,43 +61,70 @@ func (s *sender) takeHistoryRequests(f *pb.ClientFrame) {
 		answer := func(page *pb.HistoryPage, err *pb.Error) {
 			conn.Send(&pb.ServerFrame{Replies: []*pb.Reply{{Id: r.Id, History: page, Error: err}}}, false)
 		}
-		calls, who := &s.proxy.history, s.principal
 		if err := r.Validate(); err != nil {
 			answer(nil, err)
-		} else if !calls.begin(who.GetName()) {
+		} else if ask := s.proxy.admitQuestion(&pb.HistoryCall{Query: r.History, Principal: s.principal}); ask == nil {
 			answer(nil, errManyQuestions)
 		} else {
-			go func() {
-				defer calls.end(who.GetName())
-				answer(s.proxy.askHistory(&pb.HistoryCall{Query: r.History, Principal: who}))
-			}()
+			go ask(answer)
 		}
 	}
 	f.Requests = slices.DeleteFunc(f.Requests, isHistoryRequest)
 }
 
-// begin admits a principal's first question even when there are many, up to as many again.
-func (hc *historyCalls) begin(principal string) bool {
-	hc.mu.Lock()
-	defer hc.mu.Unlock()
-	own := hc.questions[principal]
-	if own >= maxOwnQuestions || own > 0 && hc.total >= maxQuestions || hc.total >= 2*maxQuestions {
+type historyAnswer = func(*pb.HistoryPage, *pb.Error)
+
+// admitQuestion returns what will answer one, or nil if there is no room. Those who follow
+// the history ask again at once, so they must not wait in the places that all others need.
+func (p *Proxy) admitQuestion(call *pb.HistoryCall) (ask func(historyAnswer)) {
+	calls, who := &p.history, call.Principal.GetName()
+	pool := &calls.questions
+	if call.Query.Wait {
+		pool = &calls.waiters
+	}
+	if pool.take(who, maxOwnQuestions, maxQuestions) {
+		return func(answer historyAnswer) {
+			defer pool.free(who)
+			answer(p.askHistory(call))
+		}
+	}
+	if !call.Query.Wait || !calls.pollers.take(who, maxOwnPollers, maxPollers) {
+		return nil
+	}
+	return func(answer historyAnswer) {
+		defer calls.pollers.free(who)
+		clock.Sleep(p.ctx, pollDelay+rand.N(pollDelay/2))
+		call.Query.Wait = false
+		if ask := p.admitQuestion(call); ask != nil {
+			ask(answer)
+		} else {
+			answer(nil, errManyQuestions)
+		}
+	}
+}
+
+// take admits a principal's first even when there are many, up to as many again.
+func (ps *places) take(principal string, mostOwn, most int) bool {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	own := ps.byPrincipal[principal]
+	if own >= mostOwn || own > 0 && ps.total >= most || ps.total >= 2*most {
 		return false
 	}
-	if hc.questions == nil {
-		hc.questions = map[string]int{}
+	if ps.byPrincipal == nil {
+		ps.byPrincipal = map[string]int{}
 	}
-	hc.questions[principal]++
-	hc.total++
+	ps.byPrincipal[principal]++
+	ps.total++
 	return true
 }
 
-func (hc *historyCalls) end(principal string) {
-	hc.mu.Lock()
-	defer hc.mu.Unlock()
-	hc.total--
-	if hc.questions[principal]--; hc.questions[principal] == 0 {
-		delete(hc.questions, principal)
+func (ps *places) free(principal string) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	ps.total--
+	if ps.byPrincipal[principal]--; ps.byPrincipal[principal] == 0 {
+		delete(ps.byPrincipal, principal)
 	}
 }
 
@@ -121,13 +161,13 @@ func (p *Proxy) askHistory(call *pb.HistoryCall) (*pb.HistoryPage, *pb.Error) {
 		if reply == nil || reply.Error.GetCode() == pb.Code_OVERLOADED {
 			continue
 		}
-		if best == nil || lacksThrough(call.Query, reply) < lacksThrough(call.Query, best) {
+		if best == nil || lacksThrough(reply) < lacksThrough(best) {
 			best = reply
 			p.history.mu.Lock()
 			p.history.preferred = to.Name
 			p.history.mu.Unlock()
 		}
-		if lacksThrough(call.Query, best) == 0 { // mutant:H1-ask-others
+		if lacksThrough(best) == 0 { // mutant:H1-ask-others
 			break
 		}
 	}
@@ -138,12 +178,12 @@ func (p *Proxy) askHistory(call *pb.HistoryCall) (*pb.HistoryPage, *pb.Error) {
 }
 
 // lacksThrough returns the last revision that an answer is without, or 0. Another replica, whose disk has not been full, may have it.
-func lacksThrough(q *pb.HistoryQuery, reply *pb.HistoryReply) (revision uint64) {
+func lacksThrough(reply *pb.HistoryReply) (revision uint64) {
 	if reply.Error.GetCode() == pb.Code_MISSED {
 		return math.MaxUint64
 	}
 	for _, e := range reply.Page.GetEvents() {
-		if e.Op == pb.HistoryEvent_GAP || e.Op == pb.HistoryEvent_TRIMMED && q.AsOf != 0 {
+		if e.Op == pb.HistoryEvent_GAP || e.Op == pb.HistoryEvent_TRIMMED && reply.Page.Search == nil {
 			revision = max(revision, e.Until)
 		}
 	}
