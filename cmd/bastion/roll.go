@@ -28,8 +28,7 @@ A roll waits for another that is under way, for up to --timeout.
 
 A SERVER is a replica's name, a proxy's address, 'replicas' (the master last) or 'proxies' (those that
 'bastion status' lists during the roll). It refuses to begin while one of those is unreachable, from the
-cell and from here: start it, or if it is gone for good, run 'bastion retire'. At cell version 7 that goes
-for a proxy that was stopped on purpose too, and --without takes the place of 'retire'.
+cell and from here: start it, or if it is gone for good, run 'bastion retire'.
 The command runs twice for a proxy that is cut off, since only its second restart can be seen.
 The default is 'replicas proxies'. To undo an upgrade, give 'proxies replicas'.`,
 		Example: `  bastion roll --timeout 10m -- sh -c 'ssh root@$BASTION_SERVER_HOST systemctl restart bastion-$BASTION_SERVER_ROLE'`,
@@ -47,7 +46,7 @@ The default is 'replicas proxies'. To undo an upgrade, give 'proxies replicas'.`
 			return g.rollThrough(targets, without, args[cmd.ArgsLenAtDash():])
 		},
 	}
-	cmd.Flags().StringSliceVar(&without, "without", nil, "the `ADDR,...` of silent proxies that are gone for good")
+	cmd.Flags().StringSliceVar(&without, "without", nil, "the `ADDR,...` of silent proxies to pass over, and leave on the list")
 	return cmd
 }
 

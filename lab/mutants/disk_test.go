@@ -59,8 +59,6 @@ func init() {
 		{"S6", "a backup passes for whole", catcher{"replica", "TestNoBackupPassesForWholeWithoutTheUnreadFiles"}, always("S6-backup")},
 		{"S6", "one of several voters keeps unread files", catcher{"replica", "TestReplicaWithUnreadFilesIsRepairedOnceThereAreOtherVoters"},
 			never("S6-diverge")},
-		{"S6", "an earlier release may open a store with unread files", catcher{"replica", "TestEarlierReleaseIsKeptFromADirectoryWithUnreadFiles"},
-			never("S6-version")},
 
 		{"S2", "a segment is ended before the next is begun", catcher{"storage", "TestSalvageSaysMissingAfterNoPowerCut"},
 			always("S2-begin")},

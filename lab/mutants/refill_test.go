@@ -36,5 +36,4 @@ var refillMutants = []mutant{
 	{"P10", "a replay waits for a slow shortcut", catcher{"consensus", "TestReplayWaitsOnlyForAShortcutThatComesQuickly"}, edit("P10-replayPause", "now < n.log.pause.until", "n.log.pause.until != 0")},
 	{"P10", "a snapshot yields to a connection that fills the queue", catcher{"replica", "TestSnapshotIsNotStarvedByAConnectionThatFillsTheQueue"}, never("P10-crowdedDelay")},
 	{"V4", "a state in doubt is dropped before its snapshot has come", catcher{"node", "TestStateInDoubtIsKeptUntilASnapshotIsWhole"}, edit("V4-mayDrop", "!n.inDoubt()", "true")},
-	{"V1", "a follower keeps a floor in a cell of version 7", catcher{"node", "TestOnlyACellThatKeepsFloorsLetsAFollowerDrop"}, never("V1-sendSnapshot")},
 }

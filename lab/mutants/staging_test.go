@@ -23,5 +23,4 @@ var importMutants = []mutant{
 	{"import", "ZooKeeper's nodes are merged", importOwn, never("import-zk")},
 	{"import", "a subtree that is half discarded is published", catcher{"state", "TestAHalfDiscardedSubtreeCannotBePublished"}, skip("import-discarding")},
 	{"import", "a subtree escapes a change to its parent's ACL", catcher{"state", "TestAnImportIsNotPublishedUnderAnACLThatHasChanged"}, never("import-parent-acl")},
-	{"V1", "a cell of version 7 logs a staging", catcher{"state", "TestACellThatCannotStageRefusesTo"}, never("V1-staging")},
 }

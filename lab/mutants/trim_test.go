@@ -21,6 +21,4 @@ var trimMutants = []mutant{
 		skip("trim-reportWaiting")},
 	{"trim", "a proxy does not tell of the changes that it refuses", catcher{"relay", "TestKeepAlivesTellOfTheOldestChangeThatIsUnanswered"},
 		skip("trim-noteRefused")},
-	{"trim", "it reaches the log of a cell at version 7", catcher{"master", "TestNoLaneIsTrimmedWhileAReplicaMayBeOfTheLastRelease"},
-		never("trim-version")},
 }

@@ -17,8 +17,6 @@ var versionMutants = []mutant{
 		never("V3-Welcome")},
 	{"V3", "below the floor an earlier release is called", catcher{"compat", "TestReplicaWorksWithTheLastReleaseOnlyOnceThatHasReachedTheFloor"},
 		skip("V3-call")},
-	{"V3", "a release before the last is heard", catcher{"compat", "TestReplicaHangsUpOnAReleaseBeforeTheLast"},
-		never("V3-fromPeer")},
 	{"V3", "a proxy serves a cell below the floor", catcher{"compat", "TestProxyFollowsNoMasterBelowTheFloor"},
 		edit("V3-ownMaster", " || report.GetStatus().IsBelowFloor()", "")},
 	{"V1", "the version never rises by itself", catcher{"node", "TestVersionRisesByItselfHoweverOftenTheMasterChanges"},

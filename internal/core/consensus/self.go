@@ -59,7 +59,7 @@ func (s *localReplica) message(kind pb.PeerMessage_Kind, to peer, term uint64) *
 		From: s.name, FromId: s.identity.member, FromRun: s.run,
 		To: to.name, ToId: to.id, ToRun: to.run,
 		RejoinState: s.state, ProofIndex: s.proof.index, ProofTerm: s.proof.term, ConfiguredMembers: s.listed,
-		Identified: s.state == lost && !s.anonymous, SupportsVersion7: true,
+		Identified: s.state == lost && !s.anonymous, SupportsVersion7: true, // release 0.8 hangs up without it
 	}
 }
 
@@ -86,7 +86,3 @@ func MemberIDIn(meta []byte) (MemberID, bool) {
 	err := saved.UnmarshalVT(meta)
 	return MemberID{saved.Cell, saved.Member}, err == nil && saved.Cell != 0 && saved.Member != 0
 }
-
-// IsFromUnsupportedRelease reports whether a message shows that its sender's release is before 1c4515cb, and so lacks some of the
-// rules against old disks (P13). The protocol's version cannot, since 10c139ec has the same. A pong shows nothing.
-func IsFromUnsupportedRelease(m *pb.PeerMessage) bool { return m.FromRun != 0 && !m.SupportsVersion7 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/tallowmere/bastion/internal/clock"
-	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -12,10 +11,6 @@ const rememberedActs = 256
 
 // ProposeAct has the log carry an act to the history of every replica. The caller repeats it until it is there.
 func (m *Master) ProposeAct(now clock.Instant, act *pb.Act) *pb.Error {
-	if m.batcher.version < state.ActVersion { // V1
-		return pb.Errorf(pb.Code_INVALID, "this needs cell version %d, and this cell is at %d; upgrade every replica, and see 'bastion raise-version --help'",
-			state.ActVersion, m.batcher.version)
-	}
 	if slices.Contains(m.acts, act.Id) { // a late copy of a purge would erase more than was asked // mutant:H2-once
 		return nil
 	}

@@ -9,10 +9,6 @@ import (
 
 func TestAnActIsLoggedOnceAndOnlyAtAVersionThatHasThem(t *testing.T) {
 	act := &pb.Act{Id: 1, Purge: "/"}
-	old := newRig(t, state.ActVersion-1)
-	if err := old.master.ProposeAct(old.now, act); err.GetCode() != pb.Code_INVALID {
-		t.Errorf("an earlier version says %v", err)
-	}
 	r := newRig(t, state.ActVersion)
 	r.state.NoteEventsOf(1)
 	for range 2 {

@@ -136,11 +136,7 @@ func (t *laneTrimmer) look(now clock.Instant, sess *state.Session, isBusy bool) 
 
 // trimLanes starts one Tick's trimming.
 func (m *Master) trimLanes() {
-	trims := m.admission.lanes.tick(m.now, &m.admission.admitted)
-	if m.batcher.version < state.TrimLanesVersion { // mutant:trim-version
-		return
-	}
-	for _, c := range trims {
+	for _, c := range m.admission.lanes.tick(m.now, &m.admission.admitted) {
 		m.accept(&change{command: c})
 	}
 }

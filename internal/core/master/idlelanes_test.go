@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/core/relay"
-	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/version"
 )
@@ -178,12 +177,5 @@ func TestRepeatedAcquireFindsItsClaimAfterItsLaneHasGone(t *testing.T) {
 	b.idle(time.Minute, nil)
 	if reply := b.repeat(acquire); b.lanes() != 1 || grant == nil || reply.Grant.GetNumber() != grant.Number {
 		t.Errorf("it was granted %v, and with %d lanes is told %v", grant, b.lanes(), reply)
-	}
-}
-
-func TestNoLaneIsTrimmedWhileAReplicaMayBeOfTheLastRelease(t *testing.T) {
-	b := newBurster(t, state.TrimLanesVersion-1)
-	if b.idle(time.Minute, nil); b.lanes() != pb.MaxLanes {
-		t.Errorf("it has %d lanes", b.lanes())
 	}
 }

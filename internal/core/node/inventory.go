@@ -1,7 +1,7 @@
 package node
 
 // A master notes what members and proxies say of themselves, and has each audit's entry carry whatever the inventory lacks.
-// So it costs other entries nothing. Below InventoryVersion no entry may, and each replica keeps a copy in its memory.
+// So it costs other entries nothing.
 
 import (
 	"fmt"
@@ -24,9 +24,8 @@ const (
 
 // inventoryNews is what a replica has heard that may not be in the inventory.
 type inventoryNews struct {
-	zones    map[string]string          // by member, since the last audit
-	proxies  map[string]*pb.ListedProxy // by address, until the inventory agrees
-	unstored *pb.Inventory              // stands for the state's, below InventoryVersion
+	zones   map[string]string          // by member, since the last audit
+	proxies map[string]*pb.ListedProxy // by address, until the inventory agrees
 }
 
 func (news *inventoryNews) hearMember(name, zone string) {
@@ -121,35 +120,15 @@ func (news *inventoryNews) keepOnlyStops(known *pb.Inventory) {
 	*news = inventoryNews{proxies: stops}
 }
 
-func (n *Node) storesInventory() bool { return n.state.Version() >= state.InventoryVersion }
-
-func (n *Node) inventory() *pb.Inventory {
-	if n.storesInventory() {
-		return n.state.Inventory()
-	}
-	return n.news.unstored
-}
-
 // keepInventory is called at each audit.
 func (n *Node) keepInventory() {
 	news, members := &n.news, n.consensus.Position().Members()
 	news.hearMember(n.cfg.Consensus.Name, n.cfg.Zone)
-	switch {
-	case !n.storesInventory():
-		if lacked := news.take(news.unstored, members); lacked != nil {
-			news.unstored = state.UpdateInventory(news.unstored, lacked)
-		}
-	case n.master == nil:
+	if n.master == nil {
 		news.keepOnlyStops(n.state.Inventory())
-	default:
-		for _, p := range news.unstored.GetProxies() {
-			if news.proxies[p.Addr] == nil {
-				news.noteProxy(p)
-			}
-		}
-		news.unstored = nil
-		n.master.SetInventoryNews(news.take(n.state.Inventory(), members))
+		return
 	}
+	n.master.SetInventoryNews(news.take(n.state.Inventory(), members))
 }
 
 // addInventory completes a list of the proxies that are heard, which may be nil.
@@ -161,15 +140,11 @@ func (n *Node) addInventory(list *pb.ProxyList) *pb.ProxyList {
 	for _, p := range list.Proxies {
 		isHeard[p.Addr] = true
 	}
-	list.Absent = &pb.Inventory{Zones: n.inventory().GetZones()}
-	for _, p := range slices.Backward(n.inventory().GetProxies()) {
-		if isHeard[p.Addr] {
-			continue
+	list.Absent = &pb.Inventory{Zones: n.state.Inventory().GetZones()}
+	for _, p := range slices.Backward(n.state.Inventory().GetProxies()) {
+		if !isHeard[p.Addr] {
+			list.Absent.Proxies = append(list.Absent.Proxies, p)
 		}
-		if !n.storesInventory() { // it could not be retired, so it must not be missed
-			p = &pb.ListedProxy{Addr: p.Addr, State: pb.ListedProxy_STOPPED}
-		}
-		list.Absent.Proxies = append(list.Absent.Proxies, p)
 	}
 	return list
 }
@@ -179,8 +154,6 @@ func (n *Node) retireProxy(now clock.Instant, addr string) error {
 	isHeard := func(p *proxyLink) bool { return p.status.GetAddr() == addr && now.Sub(p.heardAt) < absentAfter }
 	isListed := func(p *pb.ListedProxy) bool { return p.Addr == addr }
 	switch {
-	case !n.storesInventory():
-		return fmt.Errorf("the cell keeps no list of proxies below version %d; finish the upgrade first", state.InventoryVersion)
 	case slices.ContainsFunc(n.proxies.links, isHeard):
 		return fmt.Errorf("the proxy at %s is running; stop it, and it leaves the list by itself", addr)
 	case !slices.ContainsFunc(n.state.Inventory().GetProxies(), isListed):

@@ -8,9 +8,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tallowmere/bastion/internal/core/consensus"
-	"github.com/tallowmere/bastion/internal/core/node"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/version"
 )
 
 // cutOffForOffer has a follower miss some entries, and returns the header of a snapshot that lets it drop its state.
@@ -38,18 +38,13 @@ func (r *replica) prepareForSnapshot(header *pb.PeerMessage) consensus.Preparati
 	return preparation
 }
 
-func TestOnlyACellThatKeepsFloorsLetsAFollowerDrop(t *testing.T) {
-	for _, v := range []uint32{node.RefillVersion - 1, node.RefillVersion} {
-		c := newCell(t)
-		c.snapshots = true
-		for _, r := range c.replicas {
-			r.state.Apply(0, &pb.Batch{Version: v})
-		}
-		_, rs := c.settle()
-		rs[2].replaceDisk()
-		if c.wantVersion(v); (rs[2].offered.CommitTerm != 0) != (v == node.RefillVersion) {
-			t.Errorf("at version %d the header is %v", v, rs[2].offered)
-		}
+func TestSnapshotsHeaderLetsAFollowerDrop(t *testing.T) {
+	c := newCell(t)
+	c.snapshots = true
+	_, rs := c.settle()
+	rs[2].replaceDisk()
+	if c.wantVersion(version.Cell.Newest); rs[2].offered.CommitTerm == 0 {
+		t.Errorf("the header is %v", rs[2].offered)
 	}
 }
 

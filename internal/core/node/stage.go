@@ -60,9 +60,8 @@ type office struct {
 	isAnnounced bool   // to the proxies
 	wasRefused  bool   // the log had no room for its last entry
 
-	entryGap       time.Duration // see master.EntryGap
-	hasLightLoad   bool
-	followersLearn bool // of commits from one another: see consensus/learn.go
+	entryGap     time.Duration // see master.EntryGap
+	hasLightLoad bool
 
 	answers *master.Answers
 	spare   []master.Answer // kept only for its memory

@@ -222,12 +222,3 @@ func (s *View) StagedWithin(sess *Session, path string) (staged []*pb.StagedTree
 	}
 	return staged
 }
-
-// RefuseTooNew refuses a change that the cell's version does not have. A master must log that in its place (V1).
-func (s *View) RefuseTooNew(c *pb.Change) *pb.Error {
-	if s.meta.version < StagingVersion && c.Txn.UsesStaging() { // mutant:V1-staging
-		return pb.Errorf(pb.Code_INVALID, "this import needs cell version %d, and this cell is at %d; upgrade every replica, and see 'bastion raise-version --help'",
-			StagingVersion, s.meta.version)
-	}
-	return nil
-}

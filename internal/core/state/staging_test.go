@@ -91,14 +91,6 @@ func TestNoAbsenceInAStagedSubtreeIsCached(t *testing.T) {
 	}
 }
 
-func TestACellThatCannotStageRefusesTo(t *testing.T) {
-	for _, txn := range []*pb.Txn{{ImportNumber: 1, Ops: []*pb.Op{{Path: "/a"}}}, {Ops: []*pb.Op{opAt(pb.Op_DISCARD, "/a")}}} {
-		if newZKCellAt(t, StagingVersion-1).RefuseTooNew(&pb.Change{Txn: txn}) == nil {
-			t.Errorf("it would log %v", txn)
-		}
-	}
-}
-
 func TestARestoredCellKeepsASubtreeStaged(t *testing.T) {
 	c := newStagingCell(t)
 	if err := c.Reincarnate(1); err != nil {

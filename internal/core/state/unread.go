@@ -16,9 +16,6 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// UnreadVersion is the cell version that a directory with such records states, whatever its cell's. Earlier releases would take them for damage.
-const UnreadVersion = 8
-
 // A ContentsID tells some contents from all others.
 type ContentsID struct {
 	Size     int

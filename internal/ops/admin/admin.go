@@ -221,7 +221,7 @@ func (c Cell) open(ctx context.Context, status bastion.Status, replica string, r
 	case addr == "":
 		return call{}, nil, pb.Errorf(pb.Code_NOT_FOUND, "cell %s has no replica %q", status.Cell, replica)
 	case version.IsBelowFloor(uint32(statusOf(status, replica).NewestVersion)):
-		return call{}, nil, pb.Errorf(pb.Code_INVALID, "%s runs a release before 0.7: use that release's command, or upgrade: %s", replica, version.BelowFloorAdvice)
+		return call{}, nil, pb.Errorf(pb.Code_INVALID, "%s runs a release before 0.8: use that release's command, or upgrade: %s", replica, version.BelowFloorAdvice)
 	}
 	nc := c.reach(ctx, status, statusOf(status, replica))
 	if nc.err != nil {

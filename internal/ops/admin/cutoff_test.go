@@ -101,12 +101,6 @@ func TestARollThatStoppedAtACutOffProxyIncludesItWhenRepeated(t *testing.T) {
 	}
 }
 
-func TestARollTakesACutOffProxyJustBeforeTheMaster(t *testing.T) {
-	if names := turnsBesideACutOffProxy(t, state.InventoryVersion-1); !slices.Equal(names, []string{"r2", "r3", "cut", "r1", "listed"}) {
-		t.Errorf("the plan is %v", names)
-	}
-}
-
 func TestARollKeepsItsOrderInACellThatStoresItsProxies(t *testing.T) {
 	if names := turnsBesideACutOffProxy(t, state.InventoryVersion); !slices.Equal(names, []string{"r2", "r3", "r1", "listed", "cut"}) {
 		t.Errorf("the plan is %v", names)
@@ -196,36 +190,6 @@ func TestAProxyThatIsStoppedNeedsNoRetirement(t *testing.T) {
 	awaitListed(t, cell, p.Addr())
 	if roll, err := c.PlanRoll(ctx, []string{"proxies"}); err != nil || len(roll.Servers) != 0 {
 		t.Errorf("the plan is %v, %v", roll.Servers, err)
-	}
-}
-
-// At cell version 7 a replica cannot say whether a proxy was stopped, or has only fallen silent.
-func TestARollAsksAboutASilentProxyOfACellThatStoresNoList(t *testing.T) {
-	t.Parallel()
-	ctx := withLongTimeout(t)
-	cell, err := testcell.Start(1, replica.Config{})
-	must(t, err)
-	t.Cleanup(func() { must(t, cell.Close()) })
-	p, err := proxy.Start(proxy.Config{Listen: "127.0.0.1:0", Cell: cell.Addrs(), Logger: slog.New(slog.DiscardHandler)})
-	must(t, err)
-	status, err := cell.Await(func(s bastion.Status) bool { return s.Master != "" && len(s.Proxies) == 1 })
-	must(t, errors.Join(err, p.Close()))
-	awaitListed(t, cell, p.Addr())
-	status.Version = state.InventoryVersion - 1
-	status.Proxies = nil
-
-	plan := func(without []string, targets ...string) ([]string, error) {
-		roll := Roll{processes: map[string]process{}, without: without}
-		return Cell{Addrs: cell.Addrs()}.proxiesToPlan(ctx, status, roll, nil, targets)
-	}
-	if addrs, err := plan(nil, "proxies"); err == nil || !strings.Contains(err.Error(), "--without "+p.Addr()) {
-		t.Errorf("the plan is %v, %v", addrs, err)
-	}
-	if addrs, err := plan([]string{p.Addr()}, "proxies"); err != nil || len(addrs) != 0 {
-		t.Errorf("without it, the plan is %v, %v", addrs, err)
-	}
-	if addrs, err := plan(nil, "proxies", p.Addr()); err != nil || !slices.Equal(addrs, []string{p.Addr()}) {
-		t.Errorf("with its name, the plan is %v, %v", addrs, err)
 	}
 }
 

@@ -41,9 +41,9 @@ func TestVouchForAnEmptyDiskGoesOnlyWhereItIsMeant(t *testing.T) {
 }
 
 func TestEarlierReleaseIsNotVouchedFor(t *testing.T) {
-	old := bastion.ReplicaStatus{Name: "r1", Addr: "r1:1", NewestVersion: 6}
+	old := bastion.ReplicaStatus{Name: "r1", Addr: "r1:1", NewestVersion: 7}
 	err := Cell{}.vouch(t.Context(), bastion.Status{Replicas: []bastion.ReplicaStatus{old}}, old.Name)
-	if err == nil || !strings.Contains(err.Error(), "a release before 0.7") {
+	if err == nil || !strings.Contains(err.Error(), "a release before 0.8") {
 		t.Errorf("got %v", err)
 	}
 }

@@ -110,14 +110,7 @@ func (d *disk) writeNewStore(old *storage.Store, st *state.State, at storage.Pos
 	}
 	sum := st.Sum()
 	debug.FreeOSMemory()
-	export := func(stored func(key string) []byte, add func(storage.Record) error) (bool, error) {
-		hasNewUnread, err := st.Export(stored, add)
-		if err == nil && hasNewUnread { // mutant:S6-version
-			err = d.dir.RaiseVersion(state.UnreadVersion)
-		}
-		return hasNewUnread, err
-	}
-	return old.Rebuild(at, export, func(view *storage.View) error {
+	return old.Rebuild(at, st.Export, func(view *storage.View) error {
 		written, err := checkRecords(context.Background(), view)
 		if err == nil && written != sum {
 			return fmt.Errorf("in the new store %w", state.ErrWrongSum)

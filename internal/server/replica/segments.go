@@ -23,9 +23,6 @@ import (
 )
 
 const (
-	// segmentsProtocol is the first version of the peer protocol that has segments.
-	segmentsProtocol = 4
-
 	maxSegment = 512 << 10
 	// maxResumeWait is the longest for which either end keeps a transfer whose connection has broken.
 	maxResumeWait = time.Minute

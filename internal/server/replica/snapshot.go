@@ -91,7 +91,7 @@ func (r *Replica) snapshotFailed(what, peer string, err error) {
 func (r *Replica) streamSnapshot(to *pb.Address, header *pb.PeerMessage) error {
 	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel() // which closes each connection
-	conn, protocol, err := r.callForSnapshot(ctx, to)
+	conn, err := r.callForSnapshot(ctx, to)
 	if err != nil {
 		return err
 	}
@@ -106,24 +106,18 @@ func (r *Replica) streamSnapshot(to *pb.Address, header *pb.PeerMessage) error {
 	defer r.streams.add(&canceller{cancel})()
 
 	header = proto.CloneOf(header)
-	if protocol >= segmentsProtocol {
-		header.Transfer = rand.Uint64() | 1
-	}
+	header.Transfer = rand.Uint64() | 1
 	if err := wire.WriteMessage(conn, header); err != nil {
 		return err
 	}
-	if header.Transfer == 0 {
-		err = r.sendWhole(conn, view)
-	} else {
-		header.Resumes = true
-		err = r.sendInSegments(ctx, conn, view, func() (io.ReadWriteCloser, error) {
-			conn, _, err := r.callForSnapshot(ctx, to)
-			if err == nil {
-				err = wire.WriteMessage(conn, header)
-			}
-			return conn, err
-		})
-	}
+	header.Resumes = true
+	err = r.sendInSegments(ctx, conn, view, func() (io.ReadWriteCloser, error) {
+		conn, err := r.callForSnapshot(ctx, to)
+		if err == nil {
+			err = wire.WriteMessage(conn, header)
+		}
+		return conn, err
+	})
 	if errors.Is(err, errSnapshotCorrupt) {
 		cancel() // so that the receiver is free for another sender
 		return r.checkRefusedSnapshot(view)
@@ -132,22 +126,13 @@ func (r *Replica) streamSnapshot(to *pb.Address, header *pb.PeerMessage) error {
 }
 
 // callForSnapshot returns a connection that is closed when ctx ends.
-func (r *Replica) callForSnapshot(ctx context.Context, to *pb.Address) (conn net.Conn, protocol uint32, _ error) {
-	nc, protocol, err := r.peers.entries.Caller.CallAndAgree(ctx, to, pb.Hello_SNAPSHOT)
+func (r *Replica) callForSnapshot(ctx context.Context, to *pb.Address) (net.Conn, error) {
+	nc, err := r.peers.entries.Caller.Call(ctx, to, pb.Hello_SNAPSHOT)
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
 	context.AfterFunc(ctx, func() { _ = nc.Close() })
-	return wire.WithIdleTimeout(nc), protocol, nil
-}
-
-// sendWhole is for a receiver of release 1c4515cb.
-func (r *Replica) sendWhole(conn io.ReadWriter, view *storage.View) error {
-	if err := r.writeSnapshot(conn, view); err != nil {
-		return err
-	}
-	word, err := readWord(conn)
-	return cmp.Or(err, verdictOf(word))
+	return wire.WithIdleTimeout(nc), nil
 }
 
 func (r *Replica) sendInSegments(ctx context.Context, conn io.ReadWriteCloser, view *storage.View, redial func() (io.ReadWriteCloser, error)) error {

@@ -18,8 +18,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tallowmere/bastion"
-	"github.com/tallowmere/bastion/internal/core/node"
-	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/ops/admin"
 	"github.com/tallowmere/bastion/internal/server/replica"
 	"github.com/tallowmere/bastion/internal/server/storage"
@@ -245,45 +243,6 @@ func TestCellOfOneServesItsOtherFilesAndNamesTheUnread(t *testing.T) {
 	s.replace("!001>", "<001>") // too late: the file has other contents now
 	s.replace("!002>", "<002>")
 	s.awaitWhole()
-}
-
-// That release would set the data aside without the kept folder, which the next start would then find unwanted.
-func TestEarlierReleaseIsKeptFromADirectoryWithUnreadFiles(t *testing.T) {
-	const earlier = state.UnreadVersion - 1
-	s := startSole(t, 1, 100_000)
-	must(t, errors.Join(s.client.Close(), s.Replicas[0].Close(), os.RemoveAll(s.dir)))
-	s.Configs[0].RaiseAfter = node.RaiseNever
-	empty := state.New()
-	empty.BeginAtLeastAt(earlier)
-	must(t, replica.FoundWith(s.Configs[0], earlier, func(add func(state.Record) error) error {
-		_, err := empty.Export(nil, add)
-		return err
-	}))
-	must(t, s.Restart(0))
-	var err error
-	s.client, err = bastion.Dial(s.ctx, s.Addrs())
-	must(t, err)
-	defer s.client.Close()
-	for path, data := range s.files {
-		_, err := s.client.Write(s.ctx, path, []byte(data))
-		must(t, err)
-	}
-	_, err = s.backup() // which waits for the store
-	must(t, err)
-	expectLabel := func(want int) {
-		t.Helper()
-		if label, err := os.ReadFile(filepath.Join(s.dir, "BASTION")); !bytes.Contains(label, fmt.Appendf(nil, `"cell_version":%d`, want)) {
-			t.Fatalf("want version %d in %s: %v", want, label, err)
-		}
-	}
-
-	s.Replicas[0].Damage() // a rebuild that reads everything leaves the way back open
-	s.startAgain()
-	expectLabel(earlier)
-
-	s.rotWhileStopped(0)
-	s.expectUnread("/f0")
-	expectLabel(state.UnreadVersion)
 }
 
 func TestDeletionAbandonsAnUnreadFile(t *testing.T) {

@@ -128,7 +128,7 @@ func wantRefusedUnchanged(t *testing.T, cfg replica.Config, why string) {
 }
 
 func TestReplicaDoesNotStartInACellThatRunsBelowTheFloor(t *testing.T) {
-	for release, newest := range map[string]uint32{"b30bd03c": 3, "10c139ec": 7} {
+	for release, newest := range map[string]uint32{"b30bd03c": 3, "10c139ec": 7, "1c4515cb": 8} {
 		cfg := releasedCell(t, release).Configs[0]
 		startOldMaster(t, cfg.Members[1], newest, releases[release])
 		wantRefusedUnchanged(t, cfg, version.BelowFloorAdvice)
@@ -154,13 +154,13 @@ func TestReplicaDoesNotStartOnAStateThatAnEarlierReleaseDoubted(t *testing.T) {
 func TestReplicaWorksWithTheLastReleaseOnlyOnceThatHasReachedTheFloor(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), testcell.Timeout)
 	defer cancel()
-	cfg := releasedCell(t, "10c139ec").Configs[0]
+	cfg := releasedCell(t, "1c4515cb").Configs[0]
 	r, err := replica.Start(cfg)
 	check(t, err)
 	defer func() { check(t, r.Abort()) }()
-	old := startOldMaster(t, cfg.Members[1], 7, 6)
+	old := startOldMaster(t, cfg.Members[1], 8, 7)
 	call := func(role pb.Hello_Role) error {
-		nc, _, err := wire.Dial(ctx, wire.DialerFrom(nil), cfg.ListenAddr(), &pb.Hello{Version: 3, Role: role, Cell: cfg.Cell, Replica: old.name})
+		nc, _, err := wire.Dial(ctx, wire.DialerFrom(nil), cfg.ListenAddr(), &pb.Hello{Version: 4, Role: role, Cell: cfg.Cell, Replica: old.name})
 		if err == nil {
 			check(t, nc.Close())
 		}
@@ -169,7 +169,7 @@ func TestReplicaWorksWithTheLastReleaseOnlyOnceThatHasReachedTheFloor(t *testing
 	isCalled := func() bool {
 		select {
 		case hello := <-old.peerCalls:
-			return hello.OldestVersion <= 3
+			return hello.OldestVersion <= 4
 		case <-ctx.Done():
 			t.Fatal("it does not call in a version that the other speaks")
 			return false
@@ -184,30 +184,28 @@ func TestReplicaWorksWithTheLastReleaseOnlyOnceThatHasReachedTheFloor(t *testing
 		t.Error("below the floor it calls in a version that the other speaks")
 	}
 
-	old.cellVersion.Store(7)
+	old.cellVersion.Store(8)
 	for !isCalled() {
 		continue
 	}
 	check(t, call(pb.Hello_PEER))
 }
 
-func TestReplicaHangsUpOnAReleaseBeforeTheLast(t *testing.T) {
+func TestReplicaRefusesAReleaseBeforeTheLast(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), testcell.Timeout)
 	defer cancel()
-	cfg := releasedCell(t, "1c4515cb").Configs[0]
-	log, awaitRefusal := watchLog(t, "a release before 0.7")
-	cfg.Logger = log
+	cfg := releasedCell(t, "13a468f2").Configs[0]
 	r, err := replica.Start(cfg)
 	check(t, err)
-	nc, _, err := wire.Dial(ctx, wire.DialerFrom(nil), cfg.ListenAddr(), &pb.Hello{Version: 3, Role: pb.Hello_PEER, Cell: cfg.Cell, Replica: "r2"})
-	check(t, err)
-	check(t, wire.WriteMessage(nc, &pb.PeerMessage{Kind: pb.PeerMessage_PRE_VOTE, From: "r2", To: cfg.Name, FromRun: 1}))
-	awaitRefusal()
-	check(t, errors.Join(nc.Close(), r.Abort()))
+	defer func() { check(t, r.Abort()) }()
+	_, _, err = wire.Dial(ctx, wire.DialerFrom(nil), cfg.ListenAddr(), &pb.Hello{Version: 3, Role: pb.Hello_PEER, Cell: cfg.Cell, Replica: "r2"})
+	if err == nil || !strings.Contains(err.Error(), "protocol") {
+		t.Errorf("it answers with %v", err)
+	}
 }
 
 func TestProxyFollowsNoMasterBelowTheFloor(t *testing.T) {
-	old := startOldMaster(t, replica.Member{Name: "r1", Addr: "127.0.0.1:0"}, 7, 6)
+	old := startOldMaster(t, replica.Member{Name: "r1", Addr: "127.0.0.1:0"}, 8, 7)
 	log, awaitRefusal := watchLog(t, version.BelowFloorAdvice)
 	p, err := proxy.Start(proxy.Config{Listen: "127.0.0.1:0", Cell: old.addr, Logger: log})
 	check(t, err)
@@ -215,7 +213,7 @@ func TestProxyFollowsNoMasterBelowTheFloor(t *testing.T) {
 	if p.Ready() == nil {
 		t.Error("it is ready to serve from that master")
 	}
-	old.cellVersion.Store(7)
+	old.cellVersion.Store(8)
 	for deadline := time.Now().Add(testcell.Timeout); p.Ready() != nil && time.Now().Before(deadline); {
 		time.Sleep(10 * time.Millisecond)
 	}
