@@ -135,6 +135,7 @@ func Dial(ctx context.Context, cell string, opts ...Option) (*Client, error) {
 	}
 	connector.connected = wire.ErrandOf(ctx).Connected
 	connector.OnSignOfLife(wire.ErrandOf(ctx).SignOfLife)
+	connector.replaced = wire.ErrandOf(ctx).Replaced
 	return open(ctx, cell, o, connector)
 }
 

@@ -142,17 +142,17 @@ func TestServersWithNoCellCountForNone(t *testing.T) {
 	}
 }
 
-func TestAnOrdinaryStartTakesOneGreeting(t *testing.T) {
+func TestAnOrdinaryStartGreetsEachServerOnce(t *testing.T) {
 	ours, proxies := serverOf("prod", 1, "a:1 b:1 c:1"), servers{}
 	ours.LiveProxies, ours.FormerProxies = strings.Split(sixProxies, ",")[:4], strings.Split(sixProxies, ",")[4:]
 	for _, addr := range ours.LiveProxies {
 		proxies[addr] = ours
 	}
 	for range 20 {
-		if id, took, greeted := (servers{"a:1": ours, "b:1": ours}).firstCell(t, "a:1,b:1,c:1", dropPackets); id != 1 || took > 100*time.Millisecond || greeted != 1 {
+		if id, took, greeted := (servers{"a:1": ours, "b:1": ours, "c:1": ours}).firstCell(t, "a:1,b:1,c:1", dropPackets); id != 1 || took > 0 || greeted != 3 {
 			t.Fatalf("given the members, it used cell %d after %v and %d greetings", id, took, greeted)
 		}
-		if id, took, greeted := proxies.firstCell(t, sixProxies, dropPackets); id != 1 || took > 200*time.Millisecond || greeted != 1 {
+		if id, took, greeted := proxies.firstCell(t, sixProxies, dropPackets); id != 1 || took > 450*time.Millisecond || greeted != 4 {
 			t.Fatalf("given six proxies, it used cell %d after %v and %d greetings", id, took, greeted)
 		}
 	}
@@ -267,30 +267,30 @@ func wantRestoration(t *testing.T, old *pb.Welcome, given string, fault wire.Dia
 }
 
 func TestASlowRestorationBeatsTheOldCell(t *testing.T) {
-	for _, old := range append(cellsThatHaveLostX(), serverOf("prod", 1, "a:1 b:1 c:1")) {
+	for _, old := range append(cellsThatHaveLostX(), serverOf("prod", 1, "a:1 b:1 c:1"), serverOf("prod", 1, "a:1 b:1 x:1")) {
 		for _, identity := range []string{"", ourID + "@"} {
-			wantRestoration(t, old, identity+"a:1,b:1,x:1", slowly(restoration(), 900*time.Millisecond))
+			wantRestoration(t, old, identity+"a:1,b:1,x:1", slowly(restoration(), 3*time.Second))
 		}
 	}
 }
 
-func TestAServerThatTheCellHasLostHoldsUpNoClient(t *testing.T) {
-	check := func(ours *pb.Welcome, fault wire.Dialer) {
+func TestAServerThatTheCellHasLostHoldsUpNoClientForLong(t *testing.T) {
+	check := func(ours *pb.Welcome, fault wire.Dialer, least time.Duration) {
 		var times []time.Duration
 		for range 40 { // a third begin at that server, and lose their turn there
 			_, took, _ := servers{"a:1": ours, "b:1": ours}.firstCell(t, ourID+"@a:1,b:1,x:1", fault)
 			times = append(times, took)
 		}
-		if slices.Min(times) > 25*time.Millisecond || slices.Max(times) > time.Second {
+		if slices.Min(times) > least || slices.Max(times) > time.Second {
 			t.Errorf("beside %v, it took from %v to %v", ours, slices.Min(times), slices.Max(times))
 		}
 	}
 	for _, ours := range cellsThatHaveLostX() {
-		check(ours, dropPackets)
+		check(ours, dropPackets, 250*time.Millisecond)
 	}
 	frozen := cellsThatHaveLostX()[0]
 	frozen.ReachedReplicas = []string{"b:1", "x:1"}
-	check(frozen, hang)
+	check(frozen, hang, 25*time.Millisecond)
 }
 
 func TestAFarRestorationBeatsTheOldCell(t *testing.T) {

@@ -19,6 +19,7 @@ type connector struct {
 	// looksUpAhead is false if the dialer is the application's, and so has its own idea of names.
 	looksUpAhead bool
 	connected    func(addr string, welcome *pb.Welcome) // see wire.Errand
+	replaced     func(why error)                        // likewise
 }
 
 // newConnector completes the caller from the options.
@@ -53,6 +54,14 @@ func (k connector) lookUpAhead(core *dial.Dialer, _ clock.Instant) {
 func (d *driver) stayConnected(ctx context.Context, k connector, giveUp func(error)) {
 	defer close(d.stopped)
 	k.Start(ctx)
+	k.OnReplaced(func(why error) {
+		k.past.replaced.Store(&why)
+		if k.replaced != nil {
+			k.replaced(why)
+		}
+		giveUp(why)
+		d.step(d.session.Expire)
+	})
 	for {
 		conn, err := k.Connect(giveUp)
 		if err != nil {

@@ -117,6 +117,9 @@ func askInTurn(ctx context.Context, k connector, refused func(error)) (status St
 		if err != nil {
 			return Status{}, cmp.Or(last, err)
 		}
+		if connected := wire.ErrandOf(ctx).Connected; connected != nil {
+			connected(conn.Addr, conn.Welcome)
+		}
 		if status, err = fetchStatus(ctx, conn.Conn, conn.Welcome); err == nil {
 			return status, nil
 		}

@@ -12,6 +12,7 @@ import (
 type pastSeen struct {
 	revision atomic.Uint64
 	refusal  atomic.Pointer[pb.Error] // the last such refusal, unless the session has since been renewed
+	replaced atomic.Pointer[error]    // set for good once the cell's restoration has been found serving
 }
 
 // note is called by one goroutine at a time.
@@ -23,6 +24,9 @@ func (p *pastSeen) note(revision uint64) {
 
 // explain adds the refusal, if there is one, to an error, which may be nil.
 func (p *pastSeen) explain(err error) error {
+	if why := p.replaced.Load(); err != nil && why != nil {
+		return fmt.Errorf("%w (%v)", err, *why) //nolint:errorlint // only the first gives the kind
+	}
 	if refusal := p.refusal.Load(); err != nil && refusal != nil {
 		return fmt.Errorf("%w (%s)", err, refusal.Message)
 	}

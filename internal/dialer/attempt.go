@@ -48,7 +48,10 @@ func Paced(connect wire.Dialer) wire.Dialer {
 		if err != nil {
 			return nil, err
 		}
-		a := ctx.Value(attemptKey{}).(*attempt)
+		a, isPaced := ctx.Value(attemptKey{}).(*attempt)
+		if !isPaced { // a lookout's
+			return nc, nil
+		}
 		if a.isProbe {
 			a.probe(ctx, nc)
 			return nil, net.ErrClosed

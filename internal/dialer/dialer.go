@@ -1,5 +1,5 @@
 // Package dialer runs a dial.Dialer against real sockets, for clients, new proxies and commands.
-// Each attempt has a goroutine. At rest it has none, and no timer.
+// Each attempt has a goroutine. At rest it has none, and only its lookout's timer.
 package dialer
 
 import (
@@ -62,6 +62,9 @@ type Dialer struct {
 	present  *wire.Conn    // the last that Connect returned
 	next     Connection    // one that it has yet to return
 	changed  chan struct{} // nil unless Connect is waiting
+
+	lookout    *Lookout    // nil unless there is a session
+	onReplaced func(error) // nil once it has been called
 }
 
 // New returns a Dialer that has yet to be started. It fails if the caller's cell or zone is malformed.
@@ -89,11 +92,21 @@ func (d *Dialer) Start(ctx context.Context) {
 	d.ctx = ctx
 }
 
+// OnReplaced has end called, once and on a goroutine of its own, if the cell's restoration is found serving. Call it after each Start.
+func (d *Dialer) OnReplaced(end func(why error)) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.onReplaced = end
+}
+
 // Stop waits until nothing of it is left running, and returns why it had no connection, if it knows. It may be started again.
 func (d *Dialer) Stop() (why error) {
 	defer d.tasks.Wait()
+	var lookout *Lookout
+	defer func() { lookout.Stop() }() // without the lock, for which it may be waiting
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	lookout, d.lookout = d.lookout, nil
 	why = d.core.Explain()
 	d.core.Reset()
 	d.countSpareSockets()
@@ -146,7 +159,9 @@ func (d *Dialer) Connect(refused func(error)) (Connection, error) {
 func (d *Dialer) Opened(secret uint64, cell string, id uint64) {
 	d.step(func(now clock.Instant) {
 		d.secret = secret
-		d.core.Opened(now, cell, id)
+		d.lookout = StartLookout(d.ctx, d.core.Opened(now, cell, id), d.transport, func(why error) {
+			d.step(func(clock.Instant) { d.core.Leave(why) })
+		})
 		if d.next.Conn != nil { // its hello named neither
 			d.dropNext()
 			d.core.Disconnected(now)
@@ -198,6 +213,10 @@ func (d *Dialer) act(now clock.Instant, g Greeting) {
 	at := int64(d.core.SignOfLifeAt())
 	if before := d.signOfLifeAt.Swap(at); at != before && d.onSignOfLife != nil {
 		d.onSignOfLife()
+	}
+	if why, end := d.core.Replaced(), d.onReplaced; why != nil && end != nil {
+		d.onReplaced = nil
+		d.tasks.Go(func() { end(why) })
 	}
 	if d.transport.Observe != nil {
 		d.transport.Observe(d.core, g)

@@ -264,8 +264,8 @@ type Welcome struct {
 	FormerProxies []string `protobuf:"bytes,62,rep,name=former_proxies,json=formerProxies,proto3" json:"former_proxies,omitempty"`
 	// The addresses of the members that do not answer this server, and so may have passed to another cell.
 	SilentReplicas []string `protobuf:"bytes,63,rep,name=silent_replicas,json=silentReplicas,proto3" json:"silent_replicas,omitempty"`
-	// The addresses of the members at which this replica's latest call was answered by that member, or was taken and left unanswered.
-	// It would hear of a restoration there as soon as the caller could.
+	// The addresses at which this server's latest call was answered by the member that it called, or was taken and left unanswered,
+	// whether by a member or by a missing proxy. A caller need not wait long for one of them that the cell has lost.
 	ReachedReplicas []string `protobuf:"bytes,64,rep,name=reached_replicas,json=reachedReplicas,proto3" json:"reached_replicas,omitempty"`
 	Zone            string   `protobuf:"bytes,70,opt,name=zone,proto3" json:"zone,omitempty"`                               // this server's, if it names one
 	ProxyZones      []string `protobuf:"bytes,71,rep,name=proxy_zones,json=proxyZones,proto3" json:"proxy_zones,omitempty"` // the zone of each of proxies; empty if none of them names one

@@ -2,11 +2,16 @@ package mutants
 
 func init() {
 	meant := catcher{"dial", "TestWhichCellIsMeant"}
+	scenarios := catcher{"dial", "TestScenarios"}
 	table = append(table, []mutant{
 		{"identity", "an address that names its cell means any", meant, edit("identity-Matches", `i == ""`, "true")},
 		{"restoration", "a caller takes the first cell that answers", meant, edit("restoration-awaited", "== 0", ">= 0")},
-		{"restoration", "an address that the cell does not list has no whole turn", meant, edit("restoration-behind", "slices.Contains(listed, server)", "len(listed) > 0")},
-		{"restoration", "a listed address that has taken the connection has no whole turn", catcher{"..", "TestASlowRestorationBeatsTheOldCell"}, never("restoration-connected")},
+		{"restoration", "an address that the cell has not lost has little time to connect", scenarios, edit("restoration-lost", "isLost", "isLost || true")},
+		{"restoration", "a server that has taken the connection has little time to answer", catcher{"..", "TestASlowRestorationBeatsTheOldCell"}, edit("restoration-hung", "isKnownHung", "isKnownLost")},
+		{"restoration", "a lost packet hides a restoration", scenarios, never("restoration-redial")},
+		{"restoration", "no proxy that the cell hears is greeted", scenarios, edit("restoration-sample", "sample-sampled", "-sample-sampled")},
+		{"restoration", "a caller leaves for a restoration with no master", catcher{"dial", "TestLookoutLeavesOnlyForARestorationThatServes"}, edit("restoration-lookout", " && !w.NoMaster", "")},
+		{"restoration", "a later session takes a cell that has been restored", catcher{"dial", "TestLaterSessionDoesNotTakeACellThatHasBeenRestoredMeanwhile"}, never("restoration-met")},
 		{"restoration", "a caller takes a cell whose restoration has answered", meant, edit("restoration-replaced", "c.successorOf(id) != 0", "false")},
 		{"identity", "silence counts as agreement", meant, edit("identity-Means", "c.cfg.Certified", "true")},
 		{"identity", "a name means the first cell that has it", meant, edit("identity-Means-2", " && c.HasTriedAll()", "")},

@@ -10,8 +10,11 @@ from dataclasses import dataclass
 from . import _hosts, _log, _tls, errors
 from ._connection import Connection, Dialer, call_dialer, open_connection
 from ._core import codec, messages
-from ._core.address import split_address
+from ._core.address import has_name, split_address
 from ._core.connector import Connector
+from ._core.dial_params import LOOKOUT_TIMEOUT
+from ._core.lease import State
+from ._core.lookout import Lookout
 from ._core.pace import Attempt, Verb
 from ._core.protocol import NEVER, SECOND
 from ._core.session import Session
@@ -51,10 +54,13 @@ class Link:
         self._connection: Connection | None = None
         self._has_session = False  # as the connector knows it
         self._unreachable: list[str] = []  # as of the latest frame
+        self._lookout: Lookout | None = None  # once there is a session
+        self._lookout_greetings: list[Attempt] = []  # of its round, if one is under way
+        self._lookout_at = NEVER  # when that round ends, or else when the next begins
 
     def deadline(self) -> int:
         """Return when resume_attempts is next due, if no socket is ready before."""
-        return min((wait.until for _, wait in self._tasks.values()), default=NEVER)
+        return min([self._lookout_at, *(wait.until for _, wait in self._tasks.values())])
 
     def read(self) -> list[messages.ServerFrame]:
         try:
@@ -75,7 +81,8 @@ class Link:
             return
         if self._session.secret and not self._has_session:
             self._has_session = True
-            self._connector.opened(self._session.leases.now, self._connection.welcome)
+            self._lookout = self._connector.opened(self._session.leases.now, self._connection.welcome)
+            self._lookout_at = self._session.leases.now + self._lookout.pause()
         if self._session.secret:
             self._connector.granted(self._session.leases.granted)
             self._connector.book.seen = max(self._connector.book.seen, self._session.seen)
@@ -136,6 +143,36 @@ class Link:
                 self._use(self._answered.pop(attempt))
         self.refusal = self._connector.refusal()
         self._session.leases.note_sign_of_life(self._connector.sign_of_life_at)
+        if self._connector.book.replaced and not self._session.finished:
+            self._session.leases.note = f" ({self._connector.book.replaced})"
+            self._session.abandon(State.EXPIRED)
+
+    def _advance_lookout(self, lookout: Lookout) -> None:
+        """End its round once every greeting has ended or had its time, or else begin one if that is due."""
+        now, greetings = self._session.leases.now, self._lookout_greetings
+        if greetings and (now >= self._lookout_at or not any(greeting in self._tasks for greeting in greetings)):
+            while greetings:
+                self._end_task(greetings.pop())
+            self._lookout_at = now + lookout.pause()
+        elif now >= self._lookout_at:
+            self._lookout_at = now + LOOKOUT_TIMEOUT
+            greetings += [Attempt(address, address, now, self._lookout_at) for address in lookout.targets()]
+            for greeting in greetings:
+                self._tasks[greeting] = self._greet_for(lookout, greeting), Wait(until=0)
+
+    def _greet_for(self, lookout: Lookout, greeting: Attempt) -> Steps[None]:
+        def await_hello(_remote: str) -> Steps[messages.Hello]:
+            yield from ()
+            hello = lookout.hello()
+            hello.principal = self._transport.principal
+            return hello
+
+        if has_name(greeting.server) and not self._transport.dialer:
+            greeting.address = lookout.any_of((yield from _hosts.look_up(greeting.server, self._wake)) or [greeting.server])
+        outcome = yield from open_connection(greeting.address, self._dial(greeting), await_hello, self._transport.credentials)
+        if isinstance(outcome, Connection):
+            outcome.close()
+            lookout.answered(greeting.server, outcome.welcome)
 
     def _look_up(self, name: str) -> Steps[None]:
         servers = yield from _hosts.look_up(name, self._wake)
@@ -189,6 +226,8 @@ class Link:
                 for sock in wait.socks:
                     self._selector.register(sock, wait.event)
                 self._tasks[key] = steps, wait
+        if self._lookout:
+            self._advance_lookout(self._lookout)
         self._act()
 
     def _unregister(self, wait: Wait) -> None:

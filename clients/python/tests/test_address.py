@@ -56,12 +56,15 @@ class AddressTest(unittest.TestCase):
                 census.resolved(name, world.get("hosts", {}).get(canonical(name), []))
             targets = census.begin_round()
             for address in rand.sample(targets, len(targets)):
-                if world.get("slow"):
-                    census.fell_behind(address)
-                    self.assertLessEqual(meant(), {world["use"]}, world["name"])
                 census.answered(address, servers.get(address, m.Welcome()))
                 self.assertLessEqual(meant(), {world["use"]}, world["name"])
             census.end_round(targets)
+            awaited = census.awaited(census.chosen()) if census.chosen() else []
+            for address in rand.sample(awaited, len(awaited)):
+                census.answered(address, servers.get(address, m.Welcome()))
+                self.assertLessEqual(meant(), {world["use"]}, world["name"])
+            for address in awaited:
+                census.pass_over(address)
         self.assertEqual(meant(), {world["use"]} - {0}, world["name"])
         self.assertEqual(bool(census.doubt()), not world["use"], world["name"])
 

@@ -92,7 +92,7 @@ MUTANTS = [
     ("identity", "no_welcome_from_another_cell", "_core/connector.py", "elif not welcome.cell_id:", "elif False:"),
     ("identity", "most_of_its_addresses", "_core/connector.py", "not self.census.means(welcome.cell_id):", "False:"),
     ("identity", "which_cell_is_meant", "_core/census.py", "certified or bool(cell.identity)", "True"),
-    ("restoration", "which_cell_is_meant", "_core/census.py", " and not self._awaited(cell_id)", ""),
+    ("restoration", "which_cell_is_meant", "_core/census.py", " and not self.awaited(cell_id)", ""),
     ("restoration", "which_cell_is_meant", "_core/census.py", " if not self._successor_of(cell_id)", ""),
     ("identity", "which_cell_is_meant", "_core/census.py", "2 * owned > servers", "2 * owned >= servers"),
     ("identity", "which_cell_is_meant", "_core/census.py", "if known.has_master():  #", "if True:  #"),

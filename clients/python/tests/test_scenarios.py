@@ -163,6 +163,8 @@ class Run:
         self.after(wait, answer)
 
     def welcome(self, address, kind):
+        if kind == "restored":
+            return m.Welcome(cell="cell.1", cell_id=1 << 40, ancestors=[1, 2])
         lost = self.addresses(*self.args("lost"))
         proxies = [proxy for proxy in self.addresses("p*") if proxy not in lost]
         zones = {proxy: "abc"[i % 3] if "zones" in self.lines else "" for i, proxy in enumerate(proxies)}
@@ -190,7 +192,7 @@ class Run:
 
         self.open.discard(attempt)
         self.present = attempt
-        if self.kind_of(attempt) == "well" or "unserved" in self.lines:
+        if self.kind_of(attempt) in ("well", "restored") or "unserved" in self.lines:
             self.served_by = self.servers[attempt.address]
         else:
             self.after(130 * MILLISECOND if self.args("when") == ["new"] else 2 * SECOND, leave_unless_well)

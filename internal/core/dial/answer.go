@@ -30,6 +30,7 @@ func (d *Dialer) Failed(now clock.Instant, id ID, err error, untrusted bool) {
 	} else if saysCrowded(err) {
 		isCrowded = true
 		d.signOfLifeAt = now
+		d.callAgain(now, a.server)
 	}
 	if a.stage == greeting && isCrowded && !isDenial(err) {
 		d.noteCrowd(now, p)
@@ -59,8 +60,11 @@ func (d *Dialer) judge(now clock.Instant, a *attempt) {
 	var err error
 	switch {
 	case d.caller.Need == ForCensus:
+		e.vote.noteAnswer(now, a)
 	case d.isOtherCell(w) || w.Error != nil && w.Error.Code != pb.Code_OVERLOADED: // mutant:identity-judge
-		err = d.noteRefusal(a)
+		if err = d.noteRefusal(a); d.replaced != nil {
+			return // every attempt has been closed
+		}
 	case w.CellId == 0:
 		// It knows only the name and addresses that it was given. Any may be another cell's, so nothing is learned (P13).
 		if err = d.checkUnjoined(now, w); err == nil {

@@ -4,7 +4,7 @@ package dial
 //
 // Any address may have passed to another cell, so a caller does not simply believe the first server that answers.
 //
-//   - It never takes a cell whose restoration has answered, and gives that its time to: see restoration.go.
+//   - It never takes a cell whose restoration has answered, and gives that its time to: see rollcall.go.
 //   - With an id, it takes a server of that cell that has a master, or after a round, any.
 //   - Otherwise the addresses mean the cell that owns more than half of the servers that they stand for. A cell owns
 //     a server if it has answered there, or if it has a master and lists it. It also owns a newcomer
@@ -36,38 +36,42 @@ type Config struct {
 	Pinned bool
 	// Offset is where in the list its greetings begin. It is drawn at random, so that a fleet's are spread evenly.
 	Offset uint
+	// Bound, unless it is zero, is the id of the only cell that may be meant, as for a session that follows another.
+	Bound uint64
 }
 
 // A Census records who has answered where. It is not safe for concurrent use.
 // All addresses in it are canonical. A server is an IP address and port, or a name that has yet to be resolved.
 type Census struct {
-	cfg       Config
-	given     []string
-	servers   []string               // that those stand for
-	resolved  map[string][]string    // the servers of each name whose look-up has ended; none if it failed
-	answers   map[string]uint64      // the cell that last answered at each server, which stands while that is silent
-	tried     map[string]bool        // the servers that have had a round to answer in, since the last cell was found
-	behind    map[string]bool        // those that have been much slower than the rest, likewise
-	connected map[string]bool        // those that have taken a connection, and have yet to answer on it
-	unjoined  map[string]*pb.Welcome // by server, its latest answer as a replica that has joined no cell
-	cells     map[uint64]*cell
-	rounds    int
-	askedIn   map[string]int // the last round that greeted each server
+	cfg        Config
+	given      []string
+	servers    []string               // that those stand for
+	resolved   map[string][]string    // the servers of each name whose look-up has ended; none if it failed
+	answers    map[string]uint64      // the cell that last answered at each server, which stands while that is silent
+	tried      map[string]bool        // the servers that have had a round to answer in, since the last cell was found
+	passedOver map[string]bool        // those that have had their time in a roll call, likewise
+	preferred  []string               // those that the caller was dialling as that began, and so samples first
+	unjoined   map[string]*pb.Welcome // by server, its latest answer as a replica that has joined no cell
+	cells      map[uint64]*cell
+	rounds     int
+	askedIn    map[string]int // the last round that greeted each server
 }
 
 // A cell is what its servers have said of it.
 type cell struct {
-	welcome *pb.Welcome     // the latest from a server with a master, or else the latest
-	lineage *pb.Welcome     // one with the most ancestors, since a replica on a new disk knows of none
-	leads   map[string]bool // every member that any has listed
-	former  map[string]bool // every proxy that any has known
+	welcome       *pb.Welcome     // the latest from a server with a master, or else the latest
+	lineage       *pb.Welcome     // one with the most ancestors, since a replica on a new disk knows of none
+	leads         map[string]bool // every member that any has listed
+	former        map[string]bool // every proxy that any has known
+	running       map[string]bool // see Census.running; nil until it is needed
+	hasNamedProxy bool            // one of those is known by a host name; set with running
 }
 
 // NewCensus returns one in which nobody has answered.
 func NewCensus(cfg Config) *Census {
 	c := &Census{
 		cfg: cfg, given: make([]string, 0, len(cfg.Cell.Addrs)), resolved: map[string][]string{}, answers: map[string]uint64{},
-		tried: map[string]bool{}, behind: map[string]bool{}, connected: map[string]bool{},
+		tried: map[string]bool{}, passedOver: map[string]bool{},
 		unjoined: map[string]*pb.Welcome{}, cells: map[uint64]*cell{}, askedIn: map[string]int{},
 	}
 	for _, addr := range cfg.Cell.Addrs {
@@ -85,6 +89,9 @@ func (c *Census) Resolved(name string, servers []string) {
 	if len(servers) > 0 || c.resolved[name] == nil {
 		c.resolved[name] = servers
 		c.servers = c.serversAt(c.given...)
+		for _, known := range c.cells {
+			known.running = nil
+		}
 	}
 	if id := c.answers[name]; id != 0 && len(servers) == 1 {
 		c.answers[servers[0]] = id
@@ -109,13 +116,14 @@ func (c *Census) Answered(server string, w *pb.Welcome) {
 		known = &cell{welcome: w, lineage: w, leads: map[string]bool{}, former: map[string]bool{}}
 		c.cells[w.CellId] = known
 		clear(c.tried) // the outage in which they were silent may have just ended // mutant:identity-Answered
-		clear(c.behind)
+		clear(c.passedOver)
 	}
 	if len(w.Ancestors) > len(known.lineage.Ancestors) {
 		known.lineage = w
 	}
 	if !w.NoMaster || known.welcome.NoMaster {
 		known.welcome = w
+		known.running = nil
 	}
 	for _, member := range w.Replicas {
 		known.leads[address.Canonical(member.Addr)] = true
@@ -142,19 +150,10 @@ func (c *Census) Lookups() []string {
 
 // BeginRound returns whom to greet next, up to so many at once: the given servers that have had no turn, or else those
 // that have waited longest for another. The members that a cell has listed are among the latter, since one may have a master.
-// But if it may greet several, it greets all that a cell with a master awaits, since any might be its restoration's.
 func (c *Census) BeginRound(most int) []string {
 	targets := c.unheard(c.given)
 	if len(targets) == 0 {
 		targets = c.serversAt(c.givenAndLeads()...)
-	}
-	for _, id := range c.candidates() {
-		if awaited := c.awaited(id); len(awaited) > 0 && c.isChosen(id, ToUse) {
-			targets = awaited // nothing else is needed
-			if most > 1 && c.cells[id].hasMaster() {
-				most = len(targets)
-			}
-		}
 	}
 	first := int(c.cfg.Offset % uint(len(targets)))
 	targets = slices.Concat(targets[first:], targets[:first])
@@ -228,6 +227,9 @@ func (c *Census) answering() (ids []uint64) {
 
 // candidates returns those of them that have the right name or id, and are not known to have been replaced.
 func (c *Census) candidates() []uint64 {
+	if id := c.cfg.Bound; id != 0 { // at whatever address it has answered
+		return slices.DeleteFunc([]uint64{id}, func(id uint64) bool { return c.cells[id] == nil })
+	}
 	return slices.DeleteFunc(c.answering(), func(id uint64) bool {
 		isReplaced := c.successorOf(id) != 0 // mutant:restoration-replaced
 		return isReplaced || !c.cfg.Cell.Identity.Matches(c.cells[id].welcome)

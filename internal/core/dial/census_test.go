@@ -18,7 +18,6 @@ import (
 type world struct {
 	Name, Cell        string
 	Certified, Pinned bool
-	Slow              bool // each falls behind before it answers
 	Hosts             map[string][]string
 	Servers           []server
 	Use, Repair       uint64 // the cell that is meant for each purpose
@@ -58,17 +57,31 @@ func (w world) survey(t *testing.T, rng *rand.Rand, check func(*Census)) *Census
 		}
 		targets := c.BeginRound(maxTargets)
 		for _, i := range rng.Perm(len(targets)) {
-			if w.Slow {
-				c.FellBehind(targets[i])
-				check(c)
-			}
 			c.Answered(targets[i], w.welcomeAt(targets[i]))
 			check(c)
 		}
 		c.EndRound(targets)
 		check(c)
+		w.callRoll(c, rng, check)
 	}
 	return c
+}
+
+// callRoll greets the servers that a chosen cell awaits.
+func (w world) callRoll(c *Census, rng *rand.Rand, check func(*Census)) {
+	id := c.chosen(ToRepair)
+	if id == 0 {
+		return
+	}
+	awaited := c.awaited(id)
+	for _, i := range rng.Perm(len(awaited)) {
+		c.Answered(awaited[i], w.welcomeAt(awaited[i]))
+		check(c)
+	}
+	for _, server := range awaited {
+		c.passOver(server)
+		check(c)
+	}
 }
 
 func TestWhichCellIsMeant(t *testing.T) {

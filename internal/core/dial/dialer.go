@@ -13,6 +13,7 @@
 //   - probe.go finds the servers that run among many that have hung;
 //   - goal.go has the reasons to dial while there is a connection;
 //   - vote.go greets servers for a Census, which says which cell is meant (P13);
+//   - rollcall.go greets the rest before that cell is used, and lookout.go afterwards, in case it has been restored;
 //   - refusal.go says when to give up.
 //
 // The Python client has the same logic. Both run the scenarios in testdata.
@@ -98,11 +99,13 @@ type Dialer struct {
 
 	// cell is the only one that it will talk to. Its id is zero until a session has been opened or the caller has given one.
 	cell   identity
-	census *Census // nil once cell has an id
+	census *Census // nil once a session has been opened, or if the caller gave the id
 	// met is the cell from which the book was learned. A learned address must lead there, as it may have passed to another (P13).
 	met uint64
 	// lastingID is that cell's, by which a later restore of an older backup is recognised.
 	lastingID uint64
+	// replaced says that the cell's restoration has been found serving. Nothing more is dialled, in this session or a later one.
+	replaced error
 
 	hasSession bool
 	present    connection
@@ -144,6 +147,7 @@ type effort struct {
 	pauseUntil clock.Instant // no connection is begun before then
 	awaited    string        // the name whose look-up ends that pause, if any
 	wakeAt     clock.Instant
+	beganAt    clock.Instant // when it first had something to do, or Never
 	unjoinedAt clock.Instant // when a server with no cell first answered, or Never
 
 	lastError error
@@ -164,21 +168,29 @@ func New(caller Caller, seed uint64) (*Dialer, error) {
 	d.book.givenHasNames = slices.ContainsFunc(given.Addrs, address.HasName)
 	d.effort = newEffort(given)
 	if caller.CellID == 0 {
-		d.census = NewCensus(Config{Cell: given, Certified: caller.Certified, Pinned: caller.Placement == Pinned, Offset: uint(d.rand.Uint64())})
+		d.beginCensus(given)
 	}
 	return d, nil
 }
 
-// Successor returns a Dialer for the session after this one's, which must have been opened. It keeps to the same cell.
+func (d *Dialer) beginCensus(given address.Cell) {
+	caller := d.caller
+	d.census = NewCensus(Config{Cell: given, Certified: caller.Certified, Pinned: caller.Placement == Pinned, Offset: uint(d.rand.Uint64()), Bound: d.cell.id})
+}
+
+// Successor returns a Dialer for the session after this one's, which must have been opened. It keeps to the same cell,
+// which may have been restored meanwhile, so it calls the roll as a new caller does.
 func (d *Dialer) Successor(seed uint64) *Dialer {
-	next := &Dialer{caller: d.caller, book: d.book, met: d.met, lastingID: d.lastingID, noMoveTill: longAgo}
+	next := &Dialer{caller: d.caller, book: d.book, met: d.met, lastingID: d.lastingID, replaced: d.replaced, noMoveTill: longAgo}
 	next.cell = d.cell // mutant:identity-Redial
 	next.rand.Seed(seed, 0)
+	given, _ := address.ParseCell(d.caller.Cell) // New has checked it
+	next.beginCensus(given)
 	return next
 }
 
 func newEffort(given address.Cell) *effort {
-	return &effort{table: table{given: given, isStale: true}, pauseUntil: longAgo, wakeAt: clock.Never, unjoinedAt: clock.Never}
+	return &effort{table: table{given: given, isStale: true}, pauseUntil: longAgo, wakeAt: clock.Never, beganAt: clock.Never, unjoinedAt: clock.Never}
 }
 
 // exert returns the effort, which it begins if need be, with its table up to date.
@@ -197,8 +209,11 @@ func (d *Dialer) isConnected() bool { return d.present.server != "" }
 
 // Next returns what to do now, if there is anything.
 func (d *Dialer) Next(now clock.Instant) (Action, bool) {
-	if len(d.actions) == 0 && (d.effort != nil || !d.isConnected()) {
+	if len(d.actions) == 0 && d.replaced == nil && (d.effort != nil || !d.isConnected()) {
 		d.advance(now)
+	}
+	if d.effort != nil {
+		d.effort.beganAt = min(d.effort.beganAt, now)
 	}
 	if len(d.actions) == 0 {
 		d.actions = nil
@@ -211,7 +226,7 @@ func (d *Dialer) Next(now clock.Instant) (Action, bool) {
 
 // Deadline returns when to call Next again, once it has had nothing.
 func (d *Dialer) Deadline() clock.Instant {
-	if d.effort == nil {
+	if d.effort == nil || d.replaced != nil {
 		return clock.Never
 	}
 	return d.effort.wakeAt
@@ -219,9 +234,10 @@ func (d *Dialer) Deadline() clock.Instant {
 
 func (d *Dialer) ask(a Action) { d.actions = append(d.actions, a) }
 
-// Opened binds the Dialer, for good, to the cell that has just opened its session.
-func (d *Dialer) Opened(now clock.Instant, cell string, id uint64) {
+// Opened binds the Dialer, for good, to the cell that has just opened its session. The driver is to run the Lookout.
+func (d *Dialer) Opened(now clock.Instant, cell string, id uint64) *Lookout {
 	d.cell = identity{cell, id}
+	lookout := d.newLookout()
 	d.census = nil
 	d.hasSession = true
 	d.goal = goal{}
@@ -232,6 +248,7 @@ func (d *Dialer) Opened(now clock.Instant, cell string, id uint64) {
 		d.present.asked = nil
 		d.Move(now, asked)
 	}
+	return lookout
 }
 
 // Granted gives the length of the session's lease, which the cell may have chosen.

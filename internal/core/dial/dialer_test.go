@@ -39,7 +39,7 @@ func TestHandshakeFromBeforeASessionIsNotUsedForIt(t *testing.T) {
 	now := clock.Instant(turn)
 	second, _ := greetings(d, now)
 	d.Answered(now, second[0].Attempt, &pb.Welcome{Cell: "prod", CellId: 1, NoMaster: true})
-	for range 2 { // the other has a round in which to show a master
+	for range 3 { // the other has its time in which to show a master, or a restoration
 		now = now.Add(turn)
 		if _, closed := greetings(d, now); len(closed) != 0 {
 			t.Fatal("the first handshake did not go on beside a server with no master")
@@ -76,10 +76,10 @@ func TestVoteWaitsForSlowerServersAndThenUsesTheFirstConnection(t *testing.T) {
 	first, _ := greetings(d, 0)
 	d.Answered(0, first[0].Attempt, &pb.Welcome{Cell: "prod", CellId: 1})
 	greetings(d, 0)
-	if greetings(d, clock.Instant(turn-1)); d.isConnected() {
-		t.Fatal("the other server, which may be of a second cell of that name, did not have its turn")
+	if greetings(d, clock.Instant(restorationWait-1)); d.isConnected() {
+		t.Fatal("the other server, which may be of a second cell of that name, did not have its time")
 	}
-	if more, _ := greetings(d, clock.Instant(turn)); len(more) > 0 || d.present.server != first[0].Addr {
+	if more, _ := greetings(d, clock.Instant(restorationWait)); len(more) > 0 || d.present.server != first[0].Addr {
 		t.Errorf("it uses %q, and greets %v", d.present.server, more)
 	}
 }
@@ -157,9 +157,7 @@ func BenchmarkLogin(b *testing.B) {
 			b.ReportAllocs()
 			for b.Loop() {
 				d, _ := New(Caller{Cell: cell, LooksUp: true}, 0)
-				begun, _ := greetings(d, 0)
-				d.Answered(0, begun[0].Attempt, w)
-				greetings(d, 0)
+				login(d, func(string) *pb.Welcome { return w })
 				d.Names()
 				if d.Opened(0, "prod", 1); !d.isConnected() || d.effort != nil {
 					b.Fatal("it is not at rest")

@@ -55,6 +55,20 @@ const (
 	// moveCooldown is how long a client that could not move stays where it is.
 	moveCooldown = 30 * turn
 
+	// restorationWait is how long after a caller began it waits for a server that may be its cell's restoration's.
+	// That outlasts a pause of 3 s, and leaves time to be served within P10's 5 s. Servers that held it up before do not add to it.
+	restorationWait = 7 * turn / 2
+	// lostServerWait is how long one that the cell has lost has to take either of two connections.
+	lostServerWait = turn / 4
+	// A new caller greets so many of the proxies that its cell says are running, or more if the cell knows some only by name.
+	proxySample      = 3
+	namedProxySample = 9
+	// A Lookout's pauses grow by half from the first. At the longest, a million clients make 1,100 greetings a second.
+	firstLookoutPause   = 2 * turn
+	longestLookoutPause = 1200 * turn
+	// LookoutTimeout is how long each of its greetings has.
+	LookoutTimeout = 8 * turn
+
 	// maxRedraws is how many rounds of a vote follow with no pause while only other cells have answered.
 	// An address may be a load balancer, whose next choice is right.
 	maxRedraws = 4

@@ -46,11 +46,23 @@ func (d *Dialer) noteRefusal(a *attempt) error {
 		p.refusal = &refusal{err: err}
 		isReplaced = address.Replaces(w, d.cell.id, d.lastingID)
 	}
+	if isReplaced && !w.NoMaster { // mutant:restoration-met
+		d.Leave(replacedBy(w, a.addr))
+	}
 	if p.isGiven && (isReplaced || w.WentBack) {
 		e.refusal = err
 	}
 	return why
 }
+
+// Leave says that the cell's restoration has been found serving.
+func (d *Dialer) Leave(why error) {
+	d.replaced = cmp.Or(d.replaced, why)
+	d.closeAll()
+}
+
+// Replaced returns why the driver must end its session at once, if its cell's restoration has been found serving.
+func (d *Dialer) Replaced() error { return d.replaced }
 
 // forgetRefusals follows an answer from a server of the cell.
 func (e *effort) forgetRefusals() {
@@ -62,6 +74,9 @@ func (e *effort) forgetRefusals() {
 
 // Refusal returns why to give up, once every server has had its turn and none has let us in. The Dialer itself goes on.
 func (d *Dialer) Refusal() error {
+	if d.replaced != nil {
+		return d.replaced
+	}
 	e := d.effort
 	if e == nil || d.isConnected() || e.vote != nil && len(d.census.candidates()) > 0 {
 		return nil

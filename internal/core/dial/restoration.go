@@ -1,9 +1,6 @@
 package dial
 
-// An old cell that is cut off from its restoration goes on serving, and a list of addresses may lead to both. Which of them
-// answers first must not matter. So before a caller takes a cell, it greets every address that the cell does not hear, all at once.
-// Each has a whole turn, except where an ordinary fault would then slow every new caller: an address that the cell lists and
-// that takes no connection, and a member's at which the cell too is left waiting. Those need only keep up with the cell's others.
+// What a Census knows of restorations. rollcall.go greets the servers that it awaits.
 
 import (
 	"fmt"
@@ -38,36 +35,91 @@ func (c *Census) mayBeGivenUp(id uint64) bool {
 	return !c.cells[id].hasMaster() && slices.ContainsFunc(c.answering(), isServing)
 }
 
-// awaited returns the given servers that must answer, or have their time, before a cell is taken.
-func (c *Census) awaited(id uint64) []string {
-	known := c.cells[id]
-	open := slices.DeleteFunc(slices.Clone(c.servers), func(server string) bool { return !c.isUnheard(server) })
-	if len(open) == 0 {
-		return nil
-	}
-	heard := c.serversAt(known.liveProxies()...)
-	if known.hasMaster() {
-		silent := c.serversAt(known.welcome.SilentReplicas...)
-		heard = append(heard, slices.DeleteFunc(c.serversAt(known.members()...), func(s string) bool { return slices.Contains(silent, s) })...)
-	}
-	open = slices.DeleteFunc(open, func(server string) bool { return slices.Contains(heard, server) })
-	if len(open) == 0 || !known.hasMaster() { // without one its lists may be of any age
-		return open
-	}
-	listed, reached := c.listedBy(id), c.serversAt(known.welcome.ReachedReplicas...)
-	return slices.DeleteFunc(open, func(server string) bool {
-		if c.connected[server] && !slices.Contains(reached, server) { // mutant:restoration-connected
-			return false
+// awaited returns the given servers that must answer, or have their time, before a cell is taken. Those are all that have
+// yet to, except in a fleet of proxies that the cell says are running: a million clients cannot each greet eighty.
+// The sample is larger where the cell knows a proxy only by a name, since that may lead the caller elsewhere.
+func (c *Census) awaited(id uint64) (servers []string) {
+	running := c.running(id)
+	first := int(c.cfg.Offset % uint(len(c.servers)))
+	var sampled int
+	var fleet []string
+	for _, server := range slices.Concat(c.servers[first:], c.servers[:first]) {
+		isOpen := c.answers[server] == 0 && !c.passedOver[server]
+		switch isRunning := running[server]; {
+		case isRunning && isOpen && slices.Contains(c.preferred, server):
+			fleet = slices.Insert(fleet, 0, server)
+		case isRunning && isOpen:
+			fleet = append(fleet, server)
+		case isRunning:
+			sampled++
+		case isOpen:
+			servers = append(servers, server)
 		}
-		return c.behind[server] && slices.Contains(listed, server) // mutant:restoration-behind
+	}
+	sample := proxySample
+	if c.cells[id].hasNamedProxy {
+		sample = namedProxySample
+	}
+	return append(servers, fleet[:min(len(fleet), max(sample-sampled, 0))]...) // mutant:restoration-sample
+}
+
+// running returns the proxies that a cell says are running.
+func (c *Census) running(id uint64) map[string]bool {
+	known := c.cells[id]
+	if known.running == nil {
+		servers := c.serversAt(known.liveProxies()...)
+		known.hasNamedProxy = slices.ContainsFunc(known.liveProxies(), address.HasName)
+		known.running = make(map[string]bool, len(servers))
+		for _, server := range servers {
+			known.running[server] = true
+		}
+	}
+	return known.running
+}
+
+// isKnownLost reports whether there is a reason, besides the caller's own try, to think that a server takes no connections.
+// Either the cell has lost it, or the same name has led to the cell in the other family of addresses.
+func (c *Census) isKnownLost(id uint64, server string) bool {
+	known := c.cells[id]
+	if slices.Contains(c.serversAt(slices.Concat(known.welcome.SilentReplicas, known.welcome.FormerProxies)...), server) {
+		return true
+	}
+	return slices.ContainsFunc(c.given, func(addr string) bool {
+		servers := c.serversAt(addr)
+		hasAnswered := func(other string) bool { return c.answers[other] != 0 }
+		isOfSameFamily := func(other string) bool { return isIPv6(other) == isIPv6(server) && hasAnswered(other) }
+		return slices.Contains(servers, server) && slices.ContainsFunc(servers, hasAnswered) && !slices.ContainsFunc(servers, isOfSameFamily)
 	})
 }
 
-// FellBehind says that a server has been much slower than those that have answered.
-func (c *Census) FellBehind(server string) { c.behind[server] = true }
+// isKnownHung reports whether the cell has lost a server, and has its own calls there left waiting.
+func (c *Census) isKnownHung(id uint64, server string) bool {
+	return c.isKnownLost(id, server) && slices.Contains(c.serversAt(c.cells[id].welcome.ReachedReplicas...), server)
+}
 
-// SetConnected says whether a server has taken a connection, on which its answer is awaited.
-func (c *Census) SetConnected(server string, isConnected bool) { c.connected[server] = isConnected }
+// passOver says that an awaited server has had its time.
+func (c *Census) passOver(server string) { c.passedOver[server] = true }
+
+// silent returns the servers that were passed over, and have not answered since.
+// One that was a name's only server is given by that name, which may yet be moved.
+func (c *Census) silent() (addrs []string) {
+	if len(c.passedOver) == 0 {
+		return nil
+	}
+	for _, addr := range c.given {
+		servers := c.serversAt(addr)
+		for _, server := range servers {
+			switch {
+			case c.answers[server] != 0 || !c.passedOver[server]:
+			case len(servers) == 1:
+				addrs = append(addrs, addr)
+			default:
+				addrs = append(addrs, server)
+			}
+		}
+	}
+	return addrs
+}
 
 // doubtOfRestore says what to do if the addresses lead to a cell that has been replaced, and otherwise returns "".
 func (c *Census) doubtOfRestore() string {

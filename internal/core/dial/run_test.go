@@ -268,6 +268,9 @@ func (r *run) welcome(server, kind string) *pb.Welcome {
 	if kind == "foreign" { // and it does not check the hello
 		w.CellId = 2
 	}
+	if kind == "restored" {
+		return &pb.Welcome{Cell: "cell.1", CellId: 1 << 40, Ancestors: []uint64{1, 2}}
+	}
 	for _, addr := range r.addrs("r*") {
 		w.Replicas = append(w.Replicas, &pb.Address{Addr: addr})
 	}
@@ -313,7 +316,7 @@ func (r *run) withoutLost(w *pb.Welcome) *pb.Welcome {
 // use leaves a server that is of no use as a session does: soon if it has yet to open, and otherwise after some seconds.
 func (r *run) use(c *conn) {
 	r.present = c
-	if r.kindOf(c) == "well" || r.has("unserved") {
+	if kind := r.kindOf(c); kind == "well" || kind == "restored" || r.has("unserved") {
 		r.servedBy = c.server
 		return
 	}

@@ -35,11 +35,24 @@ func (c *Census) Means(id uint64, purpose Purpose) bool {
 	return c.isChosen(id, purpose) && len(c.awaited(id)) == 0 // mutant:restoration-awaited
 }
 
+// chosen returns a cell that isChosen, one with a master if it can, or else zero.
+func (c *Census) chosen(purpose Purpose) (best uint64) {
+	for _, id := range c.candidates() {
+		if c.isChosen(id, purpose) && (best == 0 || !c.cells[best].hasMaster()) {
+			best = id
+		}
+	}
+	return best
+}
+
 // isChosen reports whether a cell is meant, unless a restoration of it has yet to answer.
 func (c *Census) isChosen(id uint64, purpose Purpose) bool {
 	candidates := c.candidates()
 	if !slices.Contains(candidates, id) || purpose == ToUse && c.mayBeGivenUp(id) {
 		return false
+	}
+	if c.cfg.Bound != 0 {
+		return true
 	}
 	if c.cfg.Cell.Identity.IsIDOf(c.cells[id].welcome) {
 		isAlone := len(candidates) == 1 // two restores may have been given one incarnation
@@ -63,14 +76,15 @@ func (c *Census) hasFoundNoMaster() bool {
 	return hasAsked && !slices.ContainsFunc(c.candidates(), func(id uint64) bool { return c.cells[id].hasMaster() })
 }
 
-// accountsForAll reports whether a cell has answered at, or lists, every given server. That spares an ordinary start a second greeting.
+// accountsForAll reports whether a cell has answered at, or lists, every given server. That spares an ordinary start a vote among them all.
 func (c *Census) accountsForAll(id uint64) bool {
 	var listed []string
+	var running map[string]bool
 	if known := c.cells[id]; known.hasMaster() {
-		listed = c.serversAt(slices.Concat(known.members(), known.liveProxies())...)
+		listed, running = c.serversAt(known.members()...), c.running(id)
 	}
 	owns := func(server string) bool {
-		return c.answers[server] == id || c.answers[server] == 0 && slices.Contains(listed, server)
+		return c.answers[server] == id || c.answers[server] == 0 && (running[server] || slices.Contains(listed, server))
 	}
 	if !slices.ContainsFunc(c.servers, func(server string) bool { return !owns(server) }) {
 		return true // as at nearly every login, which need not pay for what follows
@@ -201,7 +215,7 @@ func (c *Census) isMajority(owned map[string]bool) bool {
 // Doubt says why no cell is meant, and what to give in place of these addresses. It is nil if one is meant, or if none has answered.
 func (c *Census) Doubt(purpose Purpose) error {
 	answering := c.answering()
-	if len(answering) == 0 || c.Meant(purpose) != nil {
+	if len(answering) == 0 || c.cfg.Bound != 0 || c.Meant(purpose) != nil {
 		return nil
 	}
 	var facts, choices []string
@@ -217,6 +231,9 @@ func (c *Census) Doubt(purpose Purpose) error {
 	}
 	if advice := c.doubtOfRestore(); advice != "" {
 		return fmt.Errorf("%s; %s", advice, strings.Join(facts, "; "))
+	}
+	if id := c.chosen(purpose); id != 0 {
+		return fmt.Errorf("%s; a silent address has %v to show whether that cell has been restored there", strings.Join(facts, "; "), restorationWait)
 	}
 	for _, id := range c.candidates() {
 		choices = append(choices, c.cfg.Cell.WithID(id).String())

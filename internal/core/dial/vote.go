@@ -1,7 +1,6 @@
 package dial
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -19,6 +18,11 @@ type vote struct {
 	slowest time.Duration // the longest that a server has taken to connect and answer
 	// hasMaster says that some cell which may be meant has one. Until then a session could not be opened anyway.
 	hasMaster bool
+	roll      rollCall
+}
+
+func (v *vote) noteAnswer(now clock.Instant, a *attempt) {
+	v.slowest = max(v.slowest, a.roundTrip+now.Sub(a.since))
 }
 
 // beginVote gives look-ups a head start, since they may spare all greetings.
@@ -47,7 +51,7 @@ func (d *Dialer) holdForVote(now clock.Instant, a *attempt) bool {
 	if e.vote == nil {
 		d.beginVote(now)
 	}
-	e.vote.slowest = max(e.vote.slowest, a.roundTrip+now.Sub(a.since))
+	e.vote.noteAnswer(now, a)
 	e.vote.hasMaster = e.vote.hasMaster || !w.NoMaster
 	isAsGood := func(b *attempt) bool {
 		return b.stage == held && b.welcome.CellId == w.CellId && (w.NoMaster || !b.welcome.NoMaster)
@@ -56,13 +60,13 @@ func (d *Dialer) holdForVote(now clock.Instant, a *attempt) bool {
 		return false
 	}
 	a.stage = held
-	a.endsAt = now.Add(longestWait) // after which its answer is too old to go by
+	a.endsAt = now.Add(restorationWait + turn) // after which its answer is too old to go by
 	return true
 }
 
 func (d *Dialer) advanceVote(now clock.Instant) {
 	e, v := d.effort, d.effort.vote
-	d.timeTargets(now)
+	d.timeTargets()
 	isAwaited := func(a *attempt) bool { return a.stage != held && slices.Contains(v.targets, a.server) }
 	if v.targets != nil && (!slices.ContainsFunc(e.attempts, isAwaited) || e.isDue(now, v.endsAt)) { // mutant:identity-advanceVote
 		d.census.EndRound(v.targets)
@@ -73,31 +77,25 @@ func (d *Dialer) advanceVote(now clock.Instant) {
 			v.nextAt = now
 		}
 	}
+	isResolving := v.rounds == 0 && e.isLookingUp() && !e.isDue(now, v.nextAt)
+	isCallingRoll := !isResolving && d.callRoll(now)
 	switch {
 	case d.caller.Need != ForCensus && d.census.Meant(d.caller.Purpose) != nil:
 		d.endVote(now)
 	case v.targets != nil:
+	case isCallingRoll && d.caller.Need != ForCensus: // a proxy goes on looking for a master
 	case v.rounds == 0 && !e.isLookingUp(), e.isDue(now, v.nextAt):
 		d.beginRound(now)
 		d.advanceVote(now) // a target that was greeted earlier may have had its time
 	}
 }
 
-// timeTargets lets the round last until each handshake has had its turn, and tells the census of the targets that fall behind.
-func (d *Dialer) timeTargets(now clock.Instant) {
+// timeTargets lets the round last until each handshake has had its turn.
+func (d *Dialer) timeTargets() {
 	e, v := d.effort, d.effort.vote
 	for _, server := range v.targets {
-		if e.attemptAt(server, queued) != nil {
-			continue
-		}
-		a := cmp.Or(e.attemptAt(server, greeting), e.attemptAt(server, connecting))
-		isConnected := a != nil && a.stage == greeting
-		d.census.SetConnected(server, isConnected)
-		if isConnected {
+		if a := e.attemptAt(server, greeting); a != nil {
 			v.endsAt = max(v.endsAt, a.since.Add(turn+a.distance()))
-		}
-		if a == nil || v.hasMaster && e.isDue(now, a.since.Add(minPause+2*v.slowest+a.distance()+lagFactor*e.lag)) {
-			d.census.FellBehind(server)
 		}
 	}
 }

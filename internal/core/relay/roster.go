@@ -49,6 +49,15 @@ func (v *cellView) silentReplicas() (addrs []string) {
 	return addrs
 }
 
+// LostServers returns the addresses of the members that it does not hear, and of the proxies that are missing.
+func (r *Relay) LostServers() []string {
+	addrs := r.cell.silentReplicas()
+	for _, p := range r.cell.missingProxies() {
+		addrs = append(addrs, p.Addr)
+	}
+	return addrs
+}
+
 // Identify fills in what a caller needs to recognise this cell.
 func (r *Relay) Identify(w *pb.Welcome, hello *pb.Hello) {
 	w.Ancestors = r.cell.ancestors

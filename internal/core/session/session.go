@@ -252,6 +252,12 @@ func (s *Session) Abandon(now clock.Instant) {
 	s.stop(Closed)
 }
 
+// Expire ends the session at once, without a word to its cell, which has been replaced.
+func (s *Session) Expire(now clock.Instant) {
+	s.advance(now)
+	s.stop(Expired)
+}
+
 // endedByCell takes the cell's word that the session is over, which also confirms a Close.
 func (s *Session) endedByCell() {
 	s.leftOpen = false

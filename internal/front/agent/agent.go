@@ -63,8 +63,10 @@ func Start(ctx context.Context, cfg Config) (*Agent, error) {
 		return nil, err
 	}
 	a := &Agent{cfg: cfg, listener: listener, router: router{dial: cfg.Dial, principal: cfg.Principal}}
+	var leave context.CancelCauseFunc
+	a.router.cell, leave = context.WithCancelCause(context.Background())
 	a.router.ask = func(ctx context.Context) { _, _ = a.current().Fetch(ctx, "/") } // any answer will do
-	errand := wire.Errand{Connected: a.router.follow, SignOfLife: a.router.noteSignOfLife}
+	errand := wire.Errand{Connected: a.router.follow, SignOfLife: a.router.noteSignOfLife, Replaced: leave}
 	ctx, cancel := context.WithTimeout(wire.WithErrand(ctx, errand), cfg.Timeout)
 	defer cancel()
 	// A caller that waits for a lock makes no new call, by which we could notice that its server has hung.

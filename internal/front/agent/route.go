@@ -38,6 +38,9 @@ type router struct {
 	ask    func(context.Context)
 	asking atomic.Bool
 
+	// cell ends if the cell's restoration is found serving. No caller's call may then reach the old cell.
+	cell context.Context
+
 	dial      wire.Dialer
 	principal *pb.Principal
 	latest    atomic.Pointer[route] // set before the first session opens
@@ -65,6 +68,9 @@ func (r *router) welcome(context.Context) *pb.Welcome { return r.latest.Load().w
 
 // connect greets the latest server as the agent's principal, whoever the hello names, and only if it is still of our cell (P13).
 func (r *router) connect(ctx context.Context, hello *pb.Hello) (net.Conn, *pb.Welcome, error) {
+	if why := context.Cause(r.cell); why != nil {
+		return nil, nil, fmt.Errorf("the agent must be restarted: %v", why) //nolint:errorlint // the call may have been sent before
+	}
 	to := r.latest.Load()
 	hello.Principal = r.principal // mutant:agent-principal
 	hello.Cell = to.welcome.Cell
@@ -72,7 +78,7 @@ func (r *router) connect(ctx context.Context, hello *pb.Hello) (net.Conn, *pb.We
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	conn := &routedConn{}
-	conn.watch(to)
+	conn.watch(r.cell, to)
 	defer context.AfterFunc(conn.life, cancel)()
 	defer time.AfterFunc(lateGreeting, func() { r.doubt(ctx) }).Stop()
 	nc, welcome, err := wire.Dial(ctx, r.dial, to.addr, hello)
@@ -103,8 +109,8 @@ type routedConn struct {
 	end     func()
 }
 
-func (c *routedConn) watch(on *route) {
-	life, cancel := context.WithCancel(context.Background())
+func (c *routedConn) watch(cell context.Context, on *route) {
+	life, cancel := context.WithCancel(cell)
 	c.heardAt.Store(int64(clock.Now()))
 	left := func() time.Duration { return maxSilence - clock.Now().Sub(clock.Instant(c.heardAt.Load())) }
 	forget := context.AfterFunc(on.life, func() {

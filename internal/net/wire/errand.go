@@ -19,6 +19,8 @@ type Errand struct {
 	Connected func(addr string, welcome *pb.Welcome)
 	// SignOfLife, unless it is nil, is told whenever the client, as it dials, has a new sign that the cell is back (L6). It must not wait.
 	SignOfLife func()
+	// Replaced, unless it is nil, is told if the cell's restoration is found serving, before the session ends for that.
+	Replaced func(why error)
 
 	// These describe the dialer that FetchStatus was given: how it resolves names, and whether it checks certificates.
 	LookUp    LookUp

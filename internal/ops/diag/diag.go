@@ -79,7 +79,8 @@ func (c *Client) Ask(ctx context.Context, q *pb.Question) (*pb.Diagnostics, erro
 // FindCell learns which cell the addresses mean, as any new client does, since one of them may have passed to another.
 // Ask does so if need be, but within the question's own time.
 func (c *Client) FindCell(ctx context.Context) error {
-	ctx = wire.WithErrand(ctx, wire.Errand{OnlyID: true, NeedsMaster: true, LookUp: c.LookUp, Certified: c.Certified})
+	askThereFirst := func(addr string, _ *pb.Welcome) { c.next = max(slices.Index(c.Addrs, addr), 0) }
+	ctx = wire.WithErrand(ctx, wire.Errand{OnlyID: true, NeedsMaster: true, LookUp: c.LookUp, Certified: c.Certified, Connected: askThereFirst})
 	opts := []bastion.Option{bastion.WithDialer(c.Dial)}
 	if c.Pinned {
 		opts = append(opts, bastion.WithPlacement(bastion.Pinned))

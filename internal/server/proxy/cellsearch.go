@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"net"
 	"slices"
 
@@ -33,8 +34,9 @@ type finding struct {
 	// welcome has the name and members that the proxy is to give out. It is nil while they could be another cell's (P13).
 	welcome *pb.Welcome
 	mayJoin bool
-	why     error    // it may not
-	local   net.Addr // nil until a server has let us in
+	lookout *dial.Lookout // if it may
+	why     error         // it may not
+	local   net.Addr      // nil until a server has let us in
 }
 
 // searchForCell reports its finding after every step, until the proxy may join or the context ends.
@@ -76,7 +78,7 @@ func (s *cellSearch) take(g dialer.Greeting) {
 
 func (s *cellSearch) finding() finding {
 	if w := s.Meant(dial.ToUse); w != nil && !w.NoMaster && s.local != nil { // mutant:identity-finding
-		return finding{welcome: w, mayJoin: true, local: s.local}
+		return finding{welcome: w, mayJoin: true, lookout: s.Lookout(w, rand.Uint64()), local: s.local}
 	}
 	f := finding{welcome: s.Meant(dial.ToRepair), why: s.Doubt(dial.ToUse), local: s.local}
 	switch {

@@ -174,7 +174,7 @@ func TestNewProxyBesideServersThatHaveNoCell(t *testing.T) {
 
 // In TLS a greeting takes three round trips.
 func TestNewProxyJoinsACellThatIsFarAway(t *testing.T) {
-	for takes, within := range map[time.Duration]time.Duration{time.Millisecond: 1100 * time.Millisecond, 3 * time.Second: 15 * time.Second} {
+	for takes, within := range map[time.Duration]time.Duration{time.Millisecond: 3600 * time.Millisecond, 3 * time.Second: 15 * time.Second} {
 		id, took := world(func(addr string, _ time.Duration) (*pb.Welcome, time.Duration) {
 			if addr == "silent" {
 				return nil, time.Hour
@@ -198,7 +198,7 @@ func TestNewProxyJoinsSoonAfterAnOutageBesideHungServers(t *testing.T) {
 				}
 				return server(1, at >= served, ""), max(outage-at, time.Millisecond)
 			}).join(t, given)
-			if id != 1 || took > served+2500*time.Millisecond {
+			if id != 1 || took > max(served+2500*time.Millisecond, 3600*time.Millisecond) {
 				t.Fatalf("given %s, it joined cell %d %v after an outage of %v", given, id, took-served, outage)
 			}
 		}
@@ -331,7 +331,7 @@ func TestNewProxyGivesOutNoStraysNameOrMembers(t *testing.T) {
 	for _, stray := range []*pb.Welcome{server(2, true, "x y z"), server(2, false, "x y z"), server(0, false, "x y z")} {
 		for given, want := range map[string]*pb.Welcome{"x a b": ours, "x a b hung": nil, "x a": nil, "prod@a hung hung2": ours, "prod@a down down2": ours} {
 			synctest.Test(t, func(t *testing.T) {
-				ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+				ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
 				defer cancel()
 				var shown *pb.Welcome
 				world(func(addr string, _ time.Duration) (*pb.Welcome, time.Duration) {

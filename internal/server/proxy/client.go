@@ -37,6 +37,8 @@ func (p *Proxy) Welcome(hello *pb.Hello) *pb.Welcome {
 		w.Error = pb.Errorf(pb.Code_INVALID, "this is a proxy, not a replica")
 	case p.refusesRole(hello):
 		w.Error = errAdminAtPort
+	case p.replaced != nil:
+		w.Error = p.replaced
 	case p.relay.Draining():
 		w.Error = errDraining
 	case w.Cell == "", w.CellId == 0 && hello.CellId != 0:
@@ -47,6 +49,9 @@ func (p *Proxy) Welcome(hello *pb.Hello) *pb.Welcome {
 	}
 	p.relay.FillWelcome(w, hello.Zone)
 	p.relay.Identify(w, hello)
+	if hello.WantsAllProxies {
+		w.ReachedReplicas = p.hung
+	}
 	return w
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallowmere/bastion/internal/address"
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/dial"
 	"github.com/tallowmere/bastion/internal/dialer"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -13,17 +14,19 @@ import (
 
 // discover learns which cell this is. The proxy then serves no other for as long
 // as it runs (P13), so it waits for an answer from a server that has a master,
-// and whose cell the given addresses mean. Until then it serves only status.
-func (p *Proxy) discover(cell address.Cell, advertise string) {
+// and whose cell the given addresses mean. Until then it serves only status. It returns nil if the proxy stops first.
+func (p *Proxy) discover(cell address.Cell, advertise string) (lookout *dial.Lookout) {
 	transport := dialer.Transport{Dial: p.creds.ServerDialer(dialer.Paced(wire.DialerFrom(p.addr))), LookUp: wire.LookUpServers}
 	quietSince, logged := time.Now(), ""
 	searchForCell(p.ctx, cell, p.creds != nil, transport, func(f finding) {
 		p.step(func() { p.takeFinding(f, advertise) })
+		lookout = f.lookout
 		if f.why != nil && time.Since(quietSince) > warnAfter && f.why.Error() != logged {
 			p.log.Warn("cannot reach the cell; still trying", "error", f.why, "given", cell.String())
 			quietSince, logged = time.Now(), f.why.Error()
 		}
 	})
+	return lookout
 }
 
 // warnAfter is how long a new proxy searches before it logs why, and the least time until it logs a change.
@@ -104,6 +107,9 @@ func (p *Proxy) presume(cell string, id uint64, replicas []*pb.Address) {
 // linkTo also tells clients of a change, since a connection can outlast every
 // replica that its Welcome named.
 func (p *Proxy) linkTo(replicas []*pb.Address) {
+	if p.replaced != nil {
+		return
+	}
 	if !slices.EqualFunc(p.replicas, replicas, func(a, b *pb.Address) bool { return a.Addr == b.Addr }) {
 		news := &pb.ServerFrame{Replicas: replicas}
 		for _, conn := range p.clients {

@@ -3,6 +3,7 @@ package replica
 // A restore cannot see an old cell that is down. If that returns, both would grant the same locks (P2). But the new
 // cell usually keeps some of the old one's addresses, so the old replicas meet it there when they call their peers, and halt.
 // If it is they who answer there, it tells them when it calls its own peers. It calls them at the other addresses: see former.go.
+// If the members' host names have been moved to it, the old replicas find it by those: see names.go.
 
 import (
 	"fmt"

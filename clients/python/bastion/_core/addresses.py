@@ -43,6 +43,7 @@ class AddressBook:
         self._last_cell_id = 0  # in the latest Welcome that had one
         self._lineage = messages.Welcome()  # that cell's id and ancestors
         self.seen = 0  # the highest revision that its sessions have seen of their cell
+        self.replaced = ""  # says, for good, that the cell's restoration has been found serving
 
     def copy(self) -> "AddressBook":
         return copy.copy(self)
@@ -50,7 +51,7 @@ class AddressBook:
     # Identity.
 
     def new_census(self, *, certified: bool, offset: int) -> Census:
-        return Census(self.cell, certified=certified, pinned=self.placement is Placement.PINNED, offset=offset)
+        return Census(self.cell, certified=certified, pinned=self.placement is Placement.PINNED, offset=offset, bound=self._session_cell_id)
 
     def hello(self, *, may_be_any_cell: bool) -> messages.Hello:
         """Return what to say to a server. It refuses a caller that names another cell than its own.
@@ -80,6 +81,12 @@ class AddressBook:
         return self.has_cell() and supersedes(welcome, self._lineage)
 
     # What it learns.
+
+    def note_restoration(self, address: str, welcome: messages.Welcome) -> None:
+        """Take any server's answer. A restoration with no master may yet be given up."""
+        if self.is_restoration(welcome) and not welcome.no_master:
+            fact = f'this cell has been restored as another cell, "{welcome.cell}", which serves at {address}'
+            self.replaced = self.replaced or f"{fact}; stop the old one for good, and start afresh"
 
     def learn(self, welcome: messages.Welcome, *reached_by: str) -> None:
         """Take what a server of the right cell has said."""

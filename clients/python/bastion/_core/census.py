@@ -1,6 +1,6 @@
 """Decides which cell a new client's addresses mean (P13). The rules are those of internal/core/dial in Go, and both are tested against one table.
 
-- It never takes a cell whose restoration has answered, and first hears out the addresses that a cell cannot speak for.
+- It never takes a cell whose restoration has answered, and first gives that its time to: see rollcall.py.
 - With an id, it takes a server of that cell.
 - Otherwise the addresses mean the cell that owns more than half of the servers that they stand for. A cell owns
   a server if it has answered there, or if it has a master and lists it. It also owns a newcomer
@@ -13,6 +13,7 @@ from dataclasses import dataclass, field
 
 from . import messages
 from .address import Cell, canonical, has_name, lasting_id, supersedes
+from .dial_params import NAMED_PROXY_SAMPLE, PROXY_SAMPLE
 
 MAX_TARGETS = 9  # the most greetings in a round that looks for a master, so that a name with hundreds of proxies costs a new fleet no storm
 
@@ -42,7 +43,8 @@ class _Known:
 class Census:
     """Records who has answered where. A server is an IP address and port, or a name that has yet to be resolved."""
 
-    def __init__(self, cell: Cell, *, certified: bool, pinned: bool, offset: int = 0) -> None:
+    def __init__(self, cell: Cell, *, certified: bool, pinned: bool, offset: int = 0, bound: int = 0) -> None:
+        self._bound = bound  # unless it is zero, the only cell that may be meant, as for a session that follows another
         self._offset = offset  # where in the list its greetings begin, so that a fleet's are spread evenly
         self._cell = cell
         self._is_named = certified or bool(cell.identity)
@@ -51,8 +53,8 @@ class Census:
         self._resolved: dict[str, list[str]] = {}  # the servers of each name; none if they will never be known
         self._answers: dict[str, int] = {}  # the cell that last answered at each server, which stands while that is silent
         self._tried: set[str] = set()  # the servers that have had a round to answer in, since the last cell was found
-        self._behind: set[str] = set()  # those that have been much slower than the rest, likewise
-        self._connected: set[str] = set()  # those that have taken a connection, and have yet to answer on it
+        self._passed_over: set[str] = set()  # those that have had their time in a roll call, likewise
+        self._preferred: set[str] = set()  # those that the client was dialling as that began, and so samples first
         self._unjoined: dict[str, messages.Welcome] = {}  # by server, its latest answer as a replica that has joined no cell
         self._cells: dict[int, _Known] = {}
         self._rounds = 0
@@ -77,7 +79,7 @@ class Census:
             self._answers[servers[0]] = welcome.cell_id
         if welcome.cell_id not in self._cells:
             self._tried.clear()  # the outage in which they were silent may have just ended
-            self._behind.clear()
+            self._passed_over.clear()
         known = self._cells.setdefault(welcome.cell_id, _Known(welcome, welcome))
         if len(welcome.ancestors) > len(known.lineage.ancestors):
             known.lineage = welcome
@@ -90,16 +92,12 @@ class Census:
         """Note that a round's targets have had their time. Their answers still count if they come later."""
         self._tried.update(targets)
 
-    def fell_behind(self, server: str) -> None:
-        """Note that a server has been much slower than those that have answered."""
-        self._behind.add(server)
+    def prefer(self, servers: Iterable[str]) -> None:
+        self._preferred.update(servers)
 
-    def set_connected(self, server: str, is_connected: bool) -> None:
-        """Note whether a server has taken a connection, on which its answer is awaited."""
-        if is_connected:
-            self._connected.add(server)
-        else:
-            self._connected.discard(server)
+    def pass_over(self, server: str) -> None:
+        """Note that an awaited server has had its time."""
+        self._passed_over.add(server)
 
     # What it needs.
 
@@ -112,15 +110,9 @@ class Census:
         """Return whom to greet next: the given servers that have had no turn, or else those that have waited longest for another.
 
         The members that a cell has listed are among the latter, since one may have a master.
-        But if it may greet several, it greets all that a cell with a master awaits, since any might be its restoration's.
         """
         leads = [] if self._pinned else [address for cell_id in self._candidates() for address in sorted(self._cells[cell_id].leads)]
         due = self._unheard() or self._servers_at(self._given + leads)
-        for cell_id in filter(self._is_chosen, self._candidates()):
-            if awaited := self._awaited(cell_id):
-                due = awaited  # nothing else is needed
-                if most > 1 and self._cells[cell_id].has_master():
-                    most = len(due)
         first = self._offset % len(due)
         targets = sorted(due[first:] + due[:first], key=lambda server: self._asked_in.get(server, 0))[:most]
         self._rounds += 1
@@ -129,18 +121,24 @@ class Census:
 
     # What it finds.
 
-    def meant_servers(self) -> list[str]:
-        """Return where the cell that is meant has answered. There are none if there is no telling yet."""
-        return [server for cell_id in self._candidates() if self.means(cell_id) for server in self._servers_of(cell_id)]
+    def is_settled(self) -> bool:
+        """Report whether some cell is meant."""
+        return any(map(self.means, self._candidates()))
 
     def means(self, cell_id: int) -> bool:
-        return self._is_chosen(cell_id) and not self._awaited(cell_id)
+        return self._is_chosen(cell_id) and not self.awaited(cell_id)
+
+    def chosen(self) -> int:
+        """Return a cell that is meant unless a restoration of it has yet to answer, one with a master if it can, or else zero."""
+        return max(filter(self._is_chosen, self._candidates()), key=lambda cell_id: self._cells[cell_id].has_master(), default=0)
 
     def _is_chosen(self, cell_id: int) -> bool:
         """Report whether a cell is meant, unless a restoration of it has yet to answer."""
         candidates = self._candidates()
         if cell_id not in candidates or self._may_be_given_up(cell_id):
             return False
+        if self._bound:
+            return True
         if self._cell.has_id_of(self._cells[cell_id].welcome):
             is_alone = len(candidates) == 1  # two restores may have been given one incarnation
             return is_alone and (self._cells[cell_id].has_master() or self._has_found_no_master())
@@ -152,17 +150,44 @@ class Census:
             return False  # it is not known how many servers there are
         return self._is_majority(self._owned_by(cell_id))
 
-    def _awaited(self, cell_id: int) -> list[str]:
-        """Return the given servers that must have their time before a cell is taken. One that it has lost need only keep up with the rest,
-        unless it takes the connection and the cell cannot reach it.
+    def awaited(self, cell_id: int) -> list[str]:
+        """Return the given servers that must answer, or have their time, before a cell is taken.
+
+        Those are all that have yet to, except in a fleet of proxies that the cell says are running, of which it takes a sample.
         """
-        known = self._cells[cell_id]
-        excused = set(self._servers_at(known.live_proxies()))
-        if known.has_master():
-            excused |= set(self._servers_at(known.members())).difference(self._servers_at(known.welcome.silent_replicas))
-            strangers = self._connected.difference(self._servers_at(known.welcome.reached_replicas))
-            excused |= self._behind.intersection(self._servers_at(known.listed())) - strangers
-        return [server for server in self._unheard() if server not in excused]
+        running = self.running(cell_id)
+        servers = self._servers_at(self._given)
+        first = self._offset % len(servers)
+        due = [server for server in servers[first:] + servers[:first] if server not in self._answers and server not in self._passed_over]
+        fleet = sorted((server for server in due if server in running), key=lambda server: server not in self._preferred)
+        sampled = len(running.intersection(servers)) - len(fleet)
+        sample = NAMED_PROXY_SAMPLE if any(map(has_name, self._cells[cell_id].live_proxies())) else PROXY_SAMPLE
+        return [server for server in due if server not in running] + fleet[: max(sample - sampled, 0)]
+
+    def running(self, cell_id: int) -> set[str]:
+        """Return the proxies that a cell says are running."""
+        return set(self._servers_at(self._cells[cell_id].live_proxies()))
+
+    def has_had_round(self, server: str) -> bool:
+        return server in self._tried
+
+    def is_known_lost(self, cell_id: int, server: str) -> bool:
+        """Report whether the cell has lost a server, or the same name has led to an answer only in the other family of addresses."""
+        welcome = self._cells[cell_id].welcome
+        if server in self._servers_at(welcome.silent_replicas + welcome.former_proxies):
+            return True
+        beside = [servers for address in self._given if server in (servers := self._servers_at([address]))]
+        return any({other.startswith("[") for other in servers if other in self._answers} == {not server.startswith("[")} for servers in beside)
+
+    def is_known_hung(self, cell_id: int, server: str) -> bool:
+        """Report whether the cell has lost a server, and has its own calls there left waiting."""
+        return self.is_known_lost(cell_id, server) and server in self._servers_at(self._cells[cell_id].welcome.reached_replicas)
+
+    def silent(self) -> list[str]:
+        """Return the servers that were passed over, and have not answered since. A name's only server is given by that name, which may yet move."""
+        silent = self._passed_over.difference(self._answers)
+        behind = {address: self._servers_at([address]) for address in self._given}
+        return [address if len(servers) == 1 else server for address, servers in behind.items() for server in servers if server in silent]
 
     def _replaces(self, later: int, earlier: int) -> bool:
         return later != earlier and supersedes(self._cells[later].lineage, self._cells[earlier].lineage)
@@ -194,7 +219,7 @@ class Census:
 
     def doubt(self) -> str:
         """Say why no cell is meant, and what to give in place of these addresses. It is empty if one is meant, or if none has answered."""
-        if not self._answering() or self.meant_servers():
+        if not self._answering() or self._bound or self.is_settled():
             return ""
         facts = []
         for cell_id in self._answering():
@@ -205,6 +230,8 @@ class Census:
             facts.append(f"no cell answers at {_list_a_few(silent)}")
         if advice := self._doubt_of_restore():
             return f"{advice}; {'; '.join(facts)}"
+        if self.chosen():
+            return f"{'; '.join(facts)}; a silent address has some seconds to show whether that cell has been restored there"
         choices = " or ".join(f"{cell_id:016x}@{','.join(self._cell.addresses)}" for cell_id in self._candidates())
         if not choices:
             return f'no server of cell "{self._cell.identity}" has answered: {"; ".join(facts)}; check the name and the addresses'
@@ -214,7 +241,7 @@ class Census:
         return f"cannot tell which cell is meant, since {why}: {'; '.join(facts)}; {advice}"
 
     def _accounts_for_all(self, cell_id: int) -> bool:
-        """Report whether a cell has answered at, or lists, every given server. That spares an ordinary start a second greeting."""
+        """Report whether a cell has answered at, or lists, every given server. That spares an ordinary start a vote among them all."""
         known = self._cells[cell_id]
         listed = set(self._servers_at(known.members() + known.live_proxies())) if known.has_master() else set()
         owned, servers, _ = self._share_of((listed - self._answers.keys()).union(self._servers_of(cell_id)))
@@ -276,6 +303,8 @@ class Census:
         return sorted({self._answers[server] for server in self._servers_at(self._given) if server in self._answers})
 
     def _candidates(self) -> list[int]:
+        if self._bound:  # at whatever address it has answered
+            return [self._bound] if self._bound in self._cells else []
         matching = (cell_id for cell_id in self._answering() if self._cell.matches(self._cells[cell_id].welcome))
         return [cell_id for cell_id in matching if not self._successor_of(cell_id)]
 

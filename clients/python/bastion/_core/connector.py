@@ -25,6 +25,7 @@ from .dial_params import (
     TURN,
 )
 from .endpoints import LAST_RESORT, LONG_AGO, Endpoint, Untrusted
+from .lookout import Lookout
 from .monitor import Search
 from .pace import Action, Attempt, Effort, Stage, Verb
 from .protocol import NEVER, to_error
@@ -79,7 +80,10 @@ class Connector:
 
     def next_action(self, now: int) -> Action | None:
         e = self._effort
-        if not self._actions:
+        e.began_at = min(e.began_at, now)
+        if self.book.replaced:  # nothing more is dialled
+            e.wake_at = NEVER
+        elif not self._actions:
             e.wake_at = NEVER
             e.lease = self._lease
             if self._has_session and self._lease:
@@ -103,6 +107,8 @@ class Connector:
 
     def refusal(self) -> errors.Error | None:
         """Return why to give up, once every server has had its turn and none has let us in: a want of trust, or that the cell has been replaced."""
+        if self.book.replaced:
+            return errors.Invalid(self.book.replaced)
         table = self._effort.table
         if self._present or self._vote or not all(p.has_had_turn for p in table.endpoints.values()):
             return None
@@ -141,6 +147,8 @@ class Connector:
         elif isinstance(error, errors.Overloaded):
             is_crowded = True
             e.sign_of_life_at = now
+            if self._vote and self._vote.roll:
+                self._vote.roll.call_again(a.server, now + TURN // 2 + self._rand.randrange(TURN // 2))
         if a.stage is Stage.GREETING and is_crowded and not isinstance(error, errors.PermissionDenied):
             self._note_crowd(now, p)
         self._note_failure(p, error)
@@ -164,7 +172,8 @@ class Connector:
         """Take a server's answer to a hello, which may be a refusal."""
         if a in self._effort.attempts:
             a.welcome = welcome
-            if not self.book.has_cell():
+            self.book.note_restoration(a.address, welcome)
+            if not self._has_session:
                 self.census.answered(a.server, welcome)
             self._judge(now, a, welcome)
 
@@ -180,9 +189,9 @@ class Connector:
         elif not welcome.cell_id:  # its name and addresses may be another cell's, so nothing is learned (P13)
             self._forget_refusals()
             self.last_failure = f"{p.address}: {error or 'this server has yet to join a cell, which takes a master'}"
-        elif not self.book.has_cell() and not self.census.means(welcome.cell_id):
+        elif not self._has_session and not self.census.means(welcome.cell_id):
             self.last_failure = f'{p.address}: this is cell "{welcome.cell}", which may not be the one that is meant'
-            if not self._present and self.book.cell.matches(welcome) and not self.census.meant_servers():
+            if not self._present and self.book.cell.matches(welcome) and not self.census.is_settled():
                 self._vote = self._vote or Vote(now, self.census, e)
                 e.is_voting = True
                 if self._vote.hold(now, a, welcome):
@@ -250,8 +259,8 @@ class Connector:
 
     # What comes of the connection.
 
-    def opened(self, now: int, welcome: messages.Welcome) -> None:
-        """Note the server through which the session was opened."""
+    def opened(self, now: int, welcome: messages.Welcome) -> Lookout:
+        """Note the server through which the session was opened. The driver is to run the Lookout."""
         self.book.keep_to(welcome)
         self._has_session = True
         self._set_goal(_Goal())
@@ -259,6 +268,7 @@ class Connector:
         self.renewed()
         if self._present and self._present.asked:
             self.move(now, self._present.asked)
+        return Lookout(self.book, self.census.silent(), self._rand)
 
     def granted(self, lease: int) -> None:
         """Note the length of the session's lease, which the cell may have chosen."""

@@ -27,3 +27,11 @@ STALLED_MISSES = 2  # for a handshake that has had its turn
 FEW_PROXIES = 2
 MAX_REPLICAS = 32
 MOVE_COOLDOWN = 30 * TURN
+
+RESTORATION_WAIT = 7 * TURN // 2  # from when the client began, for a server that may be its cell's restoration's
+LOST_SERVER_WAIT = TURN // 4  # for one that the cell has lost to take a connection
+PROXY_SAMPLE = 3  # of those that the cell says are running
+NAMED_PROXY_SAMPLE = 9
+FIRST_LOOKOUT_PAUSE = 2 * TURN
+LONGEST_LOOKOUT_PAUSE = 1200 * TURN
+LOOKOUT_TIMEOUT = 8 * TURN

@@ -97,6 +97,7 @@ class Effort:
         self.useless = 0  # handshakes that have ended, and come to nothing
         self.pause_until = LONG_AGO  # no connection is begun before then
         self.wake_at = LONG_AGO
+        self.began_at = NEVER  # when it first had something to do
         self._awaited = ""  # the name whose look-up ends that pause
         self.quick_wait = TURN  # between the first handshakes. It is less for a session with a short lease.
         self.lease = 0  # of the session, or zero until it is known

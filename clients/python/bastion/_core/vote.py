@@ -2,9 +2,10 @@
 
 from . import messages
 from .census import MAX_TARGETS, Census
-from .dial_params import LONGEST_WAIT, MIN_PAUSE, TURN
+from .dial_params import LONGEST_WAIT, MIN_PAUSE, RESTORATION_WAIT, TURN
 from .pace import Attempt, Effort, Stage
 from .protocol import NEVER
+from .rollcall import RollCall
 
 
 class Vote:
@@ -14,7 +15,8 @@ class Vote:
         self._rounds = 0
         self._targets: list[str] = []  # of the round that is under way, if any
         self._slowest = 0  # the longest that a server has taken to connect and answer
-        self._behind_at = NEVER  # when the next target falls behind
+        self.roll: RollCall | None = None
+        self._due_at = NEVER  # when the roll call last asked to be woken
         self._ends_at = now
         self._next_at = now + 2 * MIN_PAUSE  # look-ups have a head start, since they may spare all greetings
         self._has_master = False  # some cell that may be meant has one; until then no session could be opened anyway
@@ -35,43 +37,45 @@ class Vote:
         if welcome.error or any(welcome.no_master or not other.no_master for other in kept):
             return False
         a.stage = Stage.HELD
-        a.ends_at = now + LONGEST_WAIT  # after which its answer is too old to go by
+        a.ends_at = now + RESTORATION_WAIT + TURN  # after which its answer is too old to go by
         return True
 
     def advance(self, now: int) -> bool:
         """Do what is due, and report whether the cell is known."""
         e = self._effort
-        self._time_targets(now)
+        self._time_targets()
         is_awaited = any(a.stage is not Stage.HELD and a.server in self._targets for a in e.attempts)
         if self._targets and (not is_awaited or e.is_due(now, self._ends_at)):
             self._census.end_round(self._targets)
             self._targets = []
             self._look_up(now)
-        if self._census.meant_servers():
+        is_looking_up = any(host.is_pending for host in e.table.names.values())
+        is_resolving = not self._rounds and is_looking_up and not e.is_due(now, self._next_at)
+        is_calling_roll = not is_resolving and self._call_roll(now)
+        if self._census.is_settled():
             return True
-        may_begin_early = not self._rounds and not any(host.is_pending for host in e.table.names.values())
-        if not self._targets and (may_begin_early or e.is_due(now, self._next_at)):
+        may_begin_early = not self._rounds and not is_looking_up
+        if not self._targets and not is_calling_roll and (may_begin_early or e.is_due(now, self._next_at)):
             self._begin_round(now)
             return self.advance(now)  # a target that was greeted earlier may have had its time
         return False
 
-    def _time_targets(self, now: int) -> None:
-        """Let the round last until each handshake has had its turn, and tell the census of the targets that fall behind."""
-        e = self._effort
-        self._slowest = max(self._slowest, now - self._behind_at)  # if we were stalled, an answer may be waiting to be read
-        self._behind_at = NEVER
+    def _time_targets(self) -> None:
+        """Let the round last until each handshake has had its turn."""
         for server in self._targets:
-            if e.in_stage(Stage.QUEUED, server):
-                continue
-            a = next(iter(e.in_stage(Stage.GREETING, server) or e.in_stage(Stage.CONNECTING, server)), None)
-            self._census.set_connected(server, a is not None and a.stage is Stage.GREETING)
-            if a and a.stage is Stage.GREETING:
+            for a in self._effort.in_stage(Stage.GREETING, server)[:1]:
                 self._ends_at = max(self._ends_at, a.since + TURN + a.distance())
-            behind_at = a.since + MIN_PAUSE + 2 * self._slowest + a.distance() if a else now
-            if not a or (self._has_master and e.is_due(now, behind_at)):
-                self._census.fell_behind(server)
-            elif self._has_master:
-                self._behind_at = min(self._behind_at, behind_at)
+
+    def _call_roll(self, now: int) -> bool:
+        """Report whether a chosen cell still awaits any server."""
+        if not (cell_id := self._census.chosen()):
+            return False
+        if not self.roll or self.roll.cell_id != cell_id:
+            self.roll = RollCall(cell_id, self._census, self._effort)
+        lag = 2 * max(now - self._due_at, 0)  # if we were stalled, an answer may be waiting to be read
+        is_calling = self.roll.advance(now, self._slowest, lag)
+        self._due_at = self._effort.wake_at
+        return is_calling
 
     def _begin_round(self, now: int) -> None:
         e = self._effort
