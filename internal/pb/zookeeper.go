@@ -162,7 +162,7 @@ func (c *ZKCall) validate(isChange bool) *Error {
 	switch {
 	case isChange && !exactlyOne(c.Attach, len(c.Ops) > 0, len(c.Note) > 0), !isChange && (c.Attach || len(c.Note) > 0):
 		return Errorf(Code_INVALID, "a ZooKeeper call must attach, or write, or read, or leave a note")
-	case c.Room > MaxZKRoom, isChange && c.Room != 0: // it would halt a replica of an earlier release
+	case c.Room > MaxZKRoom, isChange && (c.Room != 0 || c.Limit != 0): // it would halt a replica of an earlier release
 		return Errorf(Code_INVALID, "only a ZooKeeper read can ask for more room, of up to %d bytes", MaxZKRoom)
 	case len(c.Note) > MaxZKNote:
 		return Errorf(Code_TOO_LARGE, "a ZooKeeper session's note may have %d bytes", MaxZKNote)

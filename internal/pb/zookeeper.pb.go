@@ -314,8 +314,10 @@ type ZKCall struct {
 	// Unless this is zero, or they are many, the reply has the page that a Feed of the mount's events since then would give.
 	EventsSince uint64 `protobuf:"varint,6,opt,name=events_since,json=eventsSince,proto3" json:"events_since,omitempty"`
 	// From cell version 7: an encoded ZKNote. The session keeps it for its later connections, in place of any that it had.
-	Note          []byte `protobuf:"bytes,7,opt,name=note,proto3" json:"note,omitempty"`
-	Room          uint32 `protobuf:"varint,8,opt,name=room,proto3" json:"room,omitempty"` // for a multiRead that keeps changing: how many more bytes than usual its results may have
+	Note []byte `protobuf:"bytes,7,opt,name=note,proto3" json:"note,omitempty"`
+	Room uint32 `protobuf:"varint,8,opt,name=room,proto3" json:"room,omitempty"` // for a multiRead that keeps changing: how many more bytes than usual its results may have
+	// For reads, unless it is zero: the bytes of data and names that the caller has memory for. Release 0.8 ignores it. See ZKResult.needs.
+	Limit         uint32 `protobuf:"varint,9,opt,name=limit,proto3" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -402,6 +404,13 @@ func (x *ZKCall) GetNote() []byte {
 func (x *ZKCall) GetRoom() uint32 {
 	if x != nil {
 		return x.Room
+	}
+	return 0
+}
+
+func (x *ZKCall) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
 	}
 	return 0
 }
@@ -956,6 +965,7 @@ type ZKResult struct {
 	RightsRevision uint64     `protobuf:"varint,13,opt,name=rights_revision,json=rightsRevision,proto3" json:"rights_revision,omitempty"`       // for a read: the cell's ACLs have let the caller read the same nodes since this one
 	SpareInterests *uint64    `protobuf:"varint,14,opt,name=spare_interests,json=spareInterests,proto3,oneof" json:"spare_interests,omitempty"` // for a read, if the caller has a quota of interests: how many the cell has yet to record
 	RefusedBy      []byte     `protobuf:"bytes,15,opt,name=refused_by,json=refusedBy,proto3" json:"refused_by,omitempty"`                       // for a read that a ZooKeeper ACL has refused: it names that version of that node's
+	Needs          uint32     `protobuf:"varint,16,opt,name=needs,proto3" json:"needs,omitempty"`                                               // the call's limit is too low for its first request, which this would do for; there is then no other result
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1093,6 +1103,13 @@ func (x *ZKResult) GetRefusedBy() []byte {
 		return x.RefusedBy
 	}
 	return nil
+}
+
+func (x *ZKResult) GetNeeds() uint32 {
+	if x != nil {
+		return x.Needs
+	}
+	return 0
 }
 
 type ZKStat struct {
@@ -1644,7 +1661,7 @@ var File_zookeeper_proto protoreflect.FileDescriptor
 const file_zookeeper_proto_rawDesc = "" +
 	"\n" +
 	"\x0fzookeeper.proto\x12\n" +
-	"bastion.v1\"\xfd\x01\n" +
+	"bastion.v1\"\x93\x02\n" +
 	"\x06ZKCall\x12\x14\n" +
 	"\x05mount\x18\x01 \x01(\tR\x05mount\x12\x1e\n" +
 	"\n" +
@@ -1657,7 +1674,8 @@ const file_zookeeper_proto_rawDesc = "" +
 	"\x03ops\x18\x05 \x03(\v2\x10.bastion.v1.ZKOpR\x03ops\x12!\n" +
 	"\fevents_since\x18\x06 \x01(\x04R\veventsSince\x12\x12\n" +
 	"\x04note\x18\a \x01(\fR\x04note\x12\x12\n" +
-	"\x04room\x18\b \x01(\rR\x04room\"G\n" +
+	"\x04room\x18\b \x01(\rR\x04room\x12\x14\n" +
+	"\x05limit\x18\t \x01(\rR\x05limit\"G\n" +
 	"\x06ZKNote\x12=\n" +
 	"\rblind_watches\x18\x01 \x03(\v2\x18.bastion.v1.ZKBlindWatchR\fblindWatches\"J\n" +
 	"\fZKBlindWatch\x12\x10\n" +
@@ -1724,7 +1742,7 @@ const file_zookeeper_proto_rawDesc = "" +
 	"\x05lease\x18\x06 \x01(\x03R\x05lease\"O\n" +
 	"\tZKResults\x12.\n" +
 	"\aresults\x18\x01 \x03(\v2\x14.bastion.v1.ZKResultR\aresults\x12\x12\n" +
-	"\x04note\x18\x02 \x01(\fR\x04note\"\x92\x04\n" +
+	"\x04note\x18\x02 \x01(\fR\x04note\"\xa8\x04\n" +
 	"\bZKResult\x12&\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x12.bastion.v1.ZKCodeR\x04code\x12\x12\n" +
 	"\x04zxid\x18\x02 \x01(\x04R\x04zxid\x12\x12\n" +
@@ -1742,7 +1760,8 @@ const file_zookeeper_proto_rawDesc = "" +
 	"\x0frights_revision\x18\r \x01(\x04R\x0erightsRevision\x12,\n" +
 	"\x0fspare_interests\x18\x0e \x01(\x04H\x01R\x0espareInterests\x88\x01\x01\x12\x1d\n" +
 	"\n" +
-	"refused_by\x18\x0f \x01(\fR\trefusedByB\a\n" +
+	"refused_by\x18\x0f \x01(\fR\trefusedBy\x12\x14\n" +
+	"\x05needs\x18\x10 \x01(\rR\x05needsB\a\n" +
 	"\x05_dataB\x12\n" +
 	"\x10_spare_interests\"\xb5\x02\n" +
 	"\x06ZKStat\x12\x14\n" +

@@ -63,7 +63,7 @@ var zkFrontMutants = []mutant{
 	{"A1", "everybody in the clear passes ZooKeeper's ACLs", catcher{"zk", "TestAnAuthCountsOnlyForLaterRequests"}, edit("Z-super", "who.Certified && ", "")},
 	{"A1", "an ordinary client can claim ZooKeeper's identities", catcher{"zookeeper", "TestAnOrdinaryClientCannotClaimAnIdentity"}, never("Z-onlyForLocals")},
 	{"P11", "ZooKeeper's requests take any memory", catcher{"zookeeper", "TestReadersWaitForRoomInTurnAndOnlyBehindTheirOwnPrincipal"}, always("Z-room")},
-	{"P11", "ZooKeeper's reads take any memory", catcher{"zk", "TestAHerdOfReadersTakesTurnsAndHoldsUpNoOtherPrincipal"}, edit("Z-reserve", "readReserve)", "readReserve) || true")},
+	{"P11", "ZooKeeper's reads take any memory", catcher{"zk", "TestAHerdOfReadersTakesTurnsAndHoldsUpNoOtherPrincipal"}, edit("Z-reserve", "c.readReserve())", "c.readReserve()) || true")},
 	{"P11", "ZooKeeper's long listings take any memory", catcher{"zk", "TestOnlyThoseWhoGatherHugeRepliesAreHungUpOn"}, edit("Z-hold", "maxCallReply", "maxReply")},
 	{"P11", "ZooKeeper's events take any memory", catcher{"zk", "TestOnlyTheWatcherWhoHoldsTheEventsIsHungUpOn"}, never("Z-events")},
 	{"P11", "ZooKeeper's watches take any memory", zkGreedy, never("Z-watches")},

@@ -3,6 +3,7 @@ package relay
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -153,5 +154,30 @@ func TestAFixedNumberOfLargeWritersIsNotShedForBeingReadSlowly(t *testing.T) {
 	}
 	if len(w.refused) > 0 {
 		t.Errorf("%d were refused", len(w.refused))
+	}
+}
+
+// A change that was sent twice can be refused, come again, and then get the other copy's answer while it waits.
+func TestCallThatIsAnsweredWhileItWaitsIsNeitherSentNorShed(t *testing.T) {
+	for _, wait := range []time.Duration{time.Millisecond, 600 * time.Millisecond} {
+		const flooder, repeater = 0, 1
+		w := newRecorder(2)
+		w.announce("r1", 1)
+		for id := range uint64(fullBatches * maxBatchCalls) {
+			w.ask(flooder, writeOf(id+1, nil))
+		}
+		w.callers()
+		write := writeOf(1, nil)
+		write.Timeout = int64(time.Second)
+		w.ask(repeater, write)
+		if sent := w.callers(); len(sent) > 0 {
+			t.Fatalf("the window is not full: it sent %v", sent)
+		}
+		w.FromReplica("r1", &pb.Downlink{Epoch: 1, Replies: []*pb.Replies{{Reply: &pb.Reply{}, Clients: []uint64{repeater}, Ids: []uint64{1}}}})
+		w.Tick(clock.Instant(wait))
+		w.FromReplica("r1", &pb.Downlink{Epoch: 1, Taken: fullBatches})
+		if sent := w.callers(); slices.Contains(sent, repeater) || len(w.refused) > 0 {
+			t.Errorf("after %v it sent %v, and refused %v", wait, sent, w.refused)
+		}
 	}
 }

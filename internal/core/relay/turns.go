@@ -251,6 +251,8 @@ func (u *uplink) takeBatch(now clock.Instant, q *callQueue, contents *contentCac
 			c.unsent.pop(t.class)
 			q.push(t)
 			switch {
+			case c.findCall(k.Id) != k: // an earlier copy's answer has ended it
+				return 0
 			case k.tooLate(now):
 				shed = append(shed, callRef{c, k.Id})
 				return 0

@@ -196,6 +196,9 @@ func (r *Relay) sendKeepAlives() {
 func (r *Relay) sendCalls(batch *pb.Uplink, shed []callRef) {
 	for _, ref := range shed {
 		k := ref.client.findCall(ref.id)
+		if k == nil { // an earlier refusal has ended it
+			continue
+		}
 		ref.client.waiting.noteRefused(k.Request)
 		r.refuse(ref.client, r.endCall(ref.client, k, errOverloaded), r.now.Sub(k.queuedAt))
 	}

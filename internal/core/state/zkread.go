@@ -58,7 +58,7 @@ func (s *View) ReadZK(sess *Session, call *pb.ZKCall, fetched func(path string) 
 	var stat pb.ZKStat
 	rights := s.zkRightsRevision(sess)
 	spare := s.Accounts.spareInterests(sess)
-	payload := 0
+	payload, wholeRequests := 0, 0 // the second is the length of their results
 	for i, op := range call.Ops {
 		path := mounted(call.Mount, op.Path)
 		n := s.tree.findPublished(path, &found)
@@ -67,6 +67,10 @@ func (s *View) ReadZK(sess *Session, call *pb.ZKCall, fetched func(path string) 
 			r.RefusedBy = n.zkACLTag()
 		}
 		needsFetch := r.Code == pb.ZKCode_ZK_OK && op.Kind == pb.ZKOp_GET_DATA && n.spilled() && n.generation > op.KnownAt
+		if needsFetch && rd.isOverLimit(payload+n.size()) {
+			zk.Results = withinLimit(zk.Results[:wholeRequests], op, payload+n.size())
+			break
+		}
 		if needsFetch && !fetched(path).supply(n) {
 			if i == 0 {
 				return ZKReading{Spilled: path, Work: rd.work}
@@ -77,10 +81,18 @@ func (s *View) ReadZK(sess *Session, call *pb.ZKCall, fetched func(path string) 
 			s.fillZKStat(&stat, n)
 			r.Stat = &stat
 		}
-		if payload += len(r.Data) + len(r.Names) + amendedBytes(r.AmendedNames...); i > 0 && payload > zkMultiReadBytes+int(call.Room) {
+		payload += len(r.Data) + len(r.Names) + amendedBytes(r.AmendedNames...)
+		if rd.isOverLimit(payload) {
+			zk.Results = withinLimit(zk.Results[:wholeRequests], op, payload)
+			break
+		}
+		if i > 0 && payload > zkMultiReadBytes+int(call.Room) {
 			break
 		}
 		zk.Results = r.AppendTo(zk.Results)
+		if !op.WithNext {
+			wholeRequests = len(zk.Results)
+		}
 		rd.work += zkReadWork
 		isFull := len(zk.Results) >= zkReadBytes || rd.work >= maxFeedWork
 		if isFull && !op.WithNext || rd.work >= maxZKReadWork {
@@ -90,6 +102,24 @@ func (s *View) ReadZK(sess *Session, call *pb.ZKCall, fetched func(path string) 
 	zk.Checksum = zk.ComputeChecksum()
 	events, work := s.EventsFor(sess, call)
 	return ZKReading{Reply: &pb.Reply{Zk: zk, ZkEvents: events}, Work: work + rd.work + len(zk.Results)/feedBytesPerWork}
+}
+
+// isOverLimit is false once the caller has memory for all that a call can bring, since a longer multiRead takes several.
+func (rd *zkReader) isOverLimit(payload int) bool {
+	limit := int(rd.call.Limit)
+	return limit != 0 && limit < zkMultiReadBytes && payload > limit
+}
+
+// withinLimit takes the results of the requests before one whose payload, up to an operation, passes the call's limit.
+// If there are none it says what that request needs.
+func withinLimit(earlier []byte, op *pb.ZKOp, payload int) []byte {
+	if len(earlier) > 0 {
+		return earlier
+	}
+	if op.WithNext {
+		payload = zkMultiReadBytes
+	}
+	return (&pb.ZKResult{Needs: uint32(min(payload, zkMultiReadBytes))}).AppendTo(earlier)
 }
 
 func (s *View) refuseZKRead(sess *Session, call *pb.ZKCall) *pb.Error {

@@ -159,6 +159,9 @@ func (c *conn) startRun(class class) {
 	if class == write {
 		c.start(&c.call, &pb.Request{Change: &pb.Change{Zk: zk}})
 	} else {
+		if c.hasReserve {
+			zk.Limit = uint32(c.readLimit())
+		}
 		c.start(&c.call, &pb.Request{ZkRead: zk})
 	}
 	c.call.run = run
@@ -197,8 +200,16 @@ func (c *conn) takeZKReply(reply *pb.Reply) {
 		return
 	}
 	run := c.queue[c.answered:][:c.call.run]
+	wasRead := c.call.request.ZkRead != nil
 	c.call = call{}
 	c.releaseReserve()
+	if wasRead && len(results) == 1 && results[0].Needs != 0 {
+		c.expectReadsOf(int(results[0].Needs)) // it is asked again, in its turn
+		return
+	}
+	if wasRead {
+		c.expectReadsOf(len(reply.Zk.Results))
+	}
 	if c.phase == attaching {
 		c.attached(reply.Zk)
 		return

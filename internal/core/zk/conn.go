@@ -75,6 +75,7 @@ type conn struct {
 
 	resultsCharge, eventsCharge share.Charge
 	hasReserve, awaitsReserve   bool // for a read
+	lastReadBytes               int  // see expectReadsOf
 }
 
 // A request is one of the client's, until it has been replied to.

@@ -11,8 +11,10 @@ import (
 )
 
 const (
-	// readReserve is set aside for a read's results while it is out. The master ends a run of reads at about so much.
-	readReserve = 128 << 10
+	// A read tells the master how many bytes of results it has memory for, and is told if it needs more. It first tries with usualReadLimit.
+	usualReadLimit = 32 << 10
+	// resultCopies is how many times a result is in memory on its way from the link's buffer to a packet.
+	resultCopies = 4
 	// A connection is stuck once it has taken none of its events for stuckAfter.
 	stuckAfter = renewEvery
 )
@@ -39,17 +41,23 @@ func (c *conn) reserveForRead(q *request) bool {
 }
 
 func (c *conn) takeReserve() bool {
-	c.hasReserve = c.front.results.Fits(c.who.Principal.GetName(), readReserve) // mutant:Z-reserve
+	c.hasReserve = c.front.results.Fits(c.who.Principal.GetName(), c.readReserve()) // mutant:Z-reserve
 	if c.hasReserve {
-		c.resultsCharge.Grow(readReserve)
+		c.resultsCharge.Grow(c.readReserve())
 	}
 	return c.hasReserve
 }
 
+func (c *conn) readLimit() int   { return max(c.lastReadBytes, usualReadLimit) }
+func (c *conn) readReserve() int { return resultCopies * c.readLimit() }
+
+// expectReadsOf sizes the next read by the last, with some slack for a node that grows. The connection must have no reserve.
+func (c *conn) expectReadsOf(bytes int) { c.lastReadBytes = min(bytes+bytes/4, maxCallReply) }
+
 func (c *conn) releaseReserve() {
 	if c.hasReserve {
 		c.hasReserve = false
-		c.resultsCharge.Grow(-readReserve)
+		c.resultsCharge.Grow(-c.readReserve())
 	}
 }
 

@@ -115,3 +115,38 @@ func TestALongACLMakesAStreamsTurnShorter(t *testing.T) {
 	equal(t, c.poll.Feed.Since, 11)
 	c.expect()
 }
+
+func TestLargeResultsComeOnlyToAReaderThatHasMemoryForThem(t *testing.T) {
+	const herd, size, memory = 400, 1_000_000, 64 << 20
+	z := newCell(t)
+	z.front = zk.New(z.rig, zk.DefaultMount, budget.Proxy(8*memory), func() uint64 { return 7 })
+	z.multi(z.alice, making("/large"), writing("/large", strings.Repeat("x", size)), making("/small"))
+	var readers []*client
+	for i := range herd {
+		c := z.open(named("alice"))
+		if i%2 == 0 {
+			c.send(get("/small", false))
+		}
+		c.send(get("/large", false))
+		readers = append(readers, c)
+	}
+	for served := 0; served < herd; {
+		brought, wasAsked := 0, false
+		for _, c := range slices.DeleteFunc(slices.Clone(readers), func(c *client) bool { return len(c.calls) == 0 }) { // as if all came at once
+			wasAsked = true
+			z.answerRead(c)
+			if len(c.keepAlives) > 0 {
+				c.renew()
+			}
+			if len(c.body) > size {
+				brought += size
+				served++
+				c.body = nil
+			}
+		}
+		if !wasAsked || brought > memory/2 {
+			t.Fatalf("after %d were served, the calls that were out brought %d MiB", served, brought>>20)
+		}
+		z.flushAll()
+	}
+}

@@ -16,7 +16,7 @@ var givenLimit = debug.SetMemoryLimit(-1)
 // limitGarbage has Go collect sooner as the process nears the end of its memory. The budgets
 // bound only what is live, and garbage may otherwise be more than as much again.
 func limitGarbage(memory int) {
-	if givenLimit == math.MaxInt64 && memory != 0 {
+	if memory != 0 {
 		debug.SetMemoryLimit(int64(memory / 8 * 7)) // the rest is for what Go does not count
 	}
 }

@@ -103,6 +103,9 @@ func (g *generator) exerciseZooKeeper() {
 		clients[1].write(&pb.ZKOp{Kind: pb.ZKOp_CHECK, Path: "/", Version: -1})
 		clients[1].attach()
 	}
+	if g.version >= state.FreeingVersion {
+		clients[0].call(&pb.ZKCall{Mount: zkMount, Attachment: clients[0].attachment, Ops: random.Run(), Limit: 1}) // only reads heed it
+	}
 	clients[2].do(&pb.Change{Close: true})
 	if g.version >= state.ZKLimitsVersion {
 		clients[2].do(&pb.Change{Close: true}) // for its last node
