@@ -66,6 +66,8 @@ type Conn struct {
 	slot   *Allocation
 	expiry *time.Timer // nil once it has been admitted
 
+	isAnswered bool // see NoteAnswered; guarded by mu
+
 	farewell atomic.Pointer[[]byte]
 }
 
@@ -122,6 +124,14 @@ func (c *Conn) KeepPlace() {
 	c.slot.LeaveLine()
 }
 
+// NoteAnswered is for a stranger on whose handshake the server has spent its arithmetic. To evict it would waste
+// that, and in a crowd either end may be slow. So it is not taken to have stalled, while there is room for such.
+func (c *Conn) NoteAnswered() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.isAnswered = true
+}
+
 // TakeSecondPlace is for a stranger that holds more memory than one place stands for. That makes it the first of its address to be evicted.
 func (c *Conn) TakeSecondPlace() {
 	c.mu.Lock()
@@ -135,7 +145,9 @@ func (c *Conn) stall() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.expiry != nil && c.ctx.Err() == nil {
-		c.slot.Demote()
+		if !c.isAnswered || !c.slot.spare() {
+			c.slot.Demote()
+		}
 		c.expiry = time.AfterFunc(StrangerTime-stalledAfter, c.drop)
 	}
 }

@@ -22,6 +22,7 @@ type EvictingPool struct {
 	root    share // its children are groups, theirs are members, and theirs are allocations
 	changes uint64
 	evicted uint64
+	spared  int // allocations for which spare has succeeded, and that have yet to be released
 }
 
 // A share is a node in an EvictingPool's tree.
@@ -44,6 +45,7 @@ type share struct {
 type Allocation struct {
 	pool *EvictingPool
 	share
+	isSpared bool // it counts in the pool's spared
 }
 
 // Usage is a snapshot of an EvictingPool, for metrics.
@@ -143,6 +145,18 @@ func (c *Allocation) Demote() {
 	}
 }
 
+// spare reports whether an allocation may go without its Demote. At most half of the pool does, so the rest still passes on to newcomers.
+func (c *Allocation) spare() bool {
+	capacity := c.pool.capacity()
+	c.pool.mu.Lock()
+	defer c.pool.mu.Unlock()
+	if c.parent != nil && c.pool.spared < capacity/2 {
+		c.isSpared = true
+		c.pool.spared++
+	}
+	return c.isSpared
+}
+
 // Release gives back all of the allocation. It may be called again.
 func (c *Allocation) Release() {
 	if c == nil {
@@ -152,6 +166,10 @@ func (c *Allocation) Release() {
 	defer c.pool.mu.Unlock()
 	if c.parent != nil {
 		c.remove()
+	}
+	if c.isSpared {
+		c.isSpared = false
+		c.pool.spared--
 	}
 }
 

@@ -64,6 +64,39 @@ func TestAStrangerThatKeepsConnectingKeepsNobodyOut(t *testing.T) {
 	})
 }
 
+func TestAnsweredStrangersKeepHalfOfThePlacesThoughTheyAreSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const places = 16
+		caller := &oneCaller{}
+		l := Listener(caller, NewEvictingPool(Fixed(places)))
+		connect := func() (conns []*Conn) {
+			for range places {
+				caller.waiting = true
+				if nc, err := l.Accept(); err == nil {
+					conns = append(conns, nc.(*Conn))
+				}
+			}
+			return conns
+		}
+		isClosed := func(c *Conn) bool { return c.Context().Err() != nil }
+		for range 2 { // the first round must leave nothing behind
+			answered := connect()
+			for _, c := range answered {
+				c.NoteAnswered()
+			}
+			time.Sleep(stalledAfter + time.Millisecond)
+			newcomers := slices.DeleteFunc(connect(), isClosed)
+			answered = slices.DeleteFunc(answered, isClosed)
+			if len(answered) != places/2 || len(newcomers) != places/2 {
+				t.Errorf("%d that were answered have places, and %d newcomers", len(answered), len(newcomers))
+			}
+			for _, c := range slices.Concat(answered, newcomers) {
+				c.Close()
+			}
+		}
+	})
+}
+
 func TestOnlyTheNewestPlacesInLineRevolve(t *testing.T) {
 	const places, revolving = 64, 64 / revolvingPart
 	pool := NewEvictingPool(Fixed(places))

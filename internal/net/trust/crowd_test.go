@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
+	"log/slog"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/tallowmere/bastion/internal/net/fair"
 	"github.com/tallowmere/bastion/internal/net/trust"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/server/proxy"
 	"github.com/tallowmere/bastion/internal/test/expect"
 )
 
@@ -90,6 +92,20 @@ func TestServerThatTakesNoClientsSpendsFewHandshakesOnThem(t *testing.T) {
 
 	isReady.Store(true)
 	p2.want(t, returning, "alice,resumed=true")
+}
+
+func TestProxyThatHasYetToFindItsCellMakesNoHandshakeWithAReturningClient(t *testing.T) {
+	t.Parallel()
+	c := newCell(t)
+	dial := c.load("client", "alice").ClientDialer(plain)
+	c.serve("p1").want(t, dial, "alice,resumed=false")
+	cfg := proxy.Config{Listen: "127.0.0.1:0", Cell: answerHello(t, nil), Credentials: c.load("proxy", "p2"), Logger: slog.New(slog.DiscardHandler)}
+	p2 := expect.That(proxy.Start(cfg)).OK(t)
+	defer p2.Halt()
+	if nc, err := dial(t.Context(), p2.Addr()); err == nil {
+		nc.Close()
+		t.Error("it made one")
+	}
 }
 
 func TestCallerThatLosesItsPlaceIsToldOfTheCrowd(t *testing.T) {

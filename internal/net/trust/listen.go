@@ -183,7 +183,8 @@ func (l *listener) awaitTurn(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		_ = records.Close() // or else package tls would send crowdedAlert
 		return nil, io.EOF
 	}
-	if c := fair.ConnOf(records); c != nil {
+	c := fair.ConnOf(records)
+	if c != nil {
 		defer c.SetFarewell(nil)
 		c.KeepPlace()
 		if records.received > largeHello {
@@ -192,6 +193,9 @@ func (l *listener) awaitTurn(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	}
 	if err := records.Conn.(*pacedConn).begin(first); err != nil {
 		return nil, err
+	}
+	if c != nil {
+		c.NoteAnswered()
 	}
 	return l.currentConfig(), nil
 }
