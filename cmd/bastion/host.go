@@ -61,8 +61,8 @@ func (g *globals) newHost(cmd *cobra.Command) *host {
 
 // run returns when the process is asked to stop, or the server, which listens at addr, calls fail.
 func (h *host) run(title, addr string, heap tuning.Heap, start func(fail func(error)) (server, error)) error {
-	if addr == h.http && addr != "" && !strings.HasSuffix(addr, ":0") {
-		return fmt.Errorf("clients connect at %s; give --http a port of its own", addr)
+	if err := h.checkPorts(addr); err != nil {
+		return err
 	}
 	if err := h.secure(addr, h.http, h.zooKeeper); err != nil {
 		return err
@@ -90,16 +90,15 @@ func (h *host) run(title, addr string, heap tuning.Heap, start func(fail func(er
 func (h *host) runOnce(stopped context.Context, title string, start func(fail func(error)) (server, error)) error {
 	ctx, fail := context.WithCancelCause(context.Background())
 	defer fail(nil)
-	ln, err := h.listen() // first, so that a taken port changes nothing on disk
-	if err != nil {
-		return err
-	}
 	zooKeeperPorts, err := h.listenForZooKeeper()
 	if err != nil {
 		return err
 	}
+	ln := h.listen("--http", h.http)
 	s, err := start(fail)
 	if err != nil {
+		zooKeeperPorts.close()
+		closePort(ln)
 		return err
 	}
 	h.out.logger().Info("started "+title, "listen", s.Addr(), "http", h.http, "tls", h.creds != nil)
@@ -135,28 +134,63 @@ func (h *host) secure(addrs ...string) (err error) {
 	if h.conn.certsDir != "" && h.insecure {
 		return errors.New("give --certs or --insecure, not both")
 	}
-	if h.creds, err = h.conn.credentials(); err != nil || h.creds != nil || h.insecure {
+	if h.creds, err = h.conn.credentials(); err != nil {
 		return err
 	}
 	for _, addr := range addrs {
 		// One that does not resolve cannot be listened at either, and that error says more.
-		if tcp, err := net.ResolveTCPAddr("tcp", addr); addr != "" && err == nil && !tcp.IP.IsLoopback() {
-			return fmt.Errorf("other machines could reach %s in the clear; give --certs (see 'bastion certs'), or --insecure if all of them are trusted", addr)
+		if tcp, err := net.ResolveTCPAddr("tcp", addr); addr != "" && err == nil {
+			if err := h.checkExposure(addr, tcp); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
-func (h *host) listen() (net.Listener, error) {
-	if h.http == "" {
-		if h.pprof {
-			return nil, errors.New("--pprof needs --http")
+// checkExposure returns an error if it is not safe to listen at addr, which has resolved to tcp.
+func (h *host) checkExposure(addr string, tcp *net.TCPAddr) error {
+	if h.creds != nil || h.insecure || tcp.IP.IsLoopback() {
+		return nil
+	}
+	return fmt.Errorf("other machines could reach %s in the clear; give --certs (see 'bastion certs'), or --insecure if all of them are trusted", addr)
+}
+
+// checkPorts refuses flags that could never work together. Clients connect at addr.
+func (h *host) checkPorts(addr string) error {
+	if h.pprof && h.http == "" {
+		return errors.New("--pprof needs --http")
+	}
+	taken := map[string]bool{addr: true}
+	for _, port := range [][2]string{{"--http", h.http}, {"--zookeeper", h.zooKeeper}, {"--zookeeper-plain", h.plain.addr}} {
+		flag, addr := port[0], port[1]
+		if taken[addr] && addr != "" && !strings.HasSuffix(addr, ":0") {
+			return fmt.Errorf("clients connect at %s; give %s a port of its own", addr, flag)
 		}
-		return nil, nil
+		taken[addr] = true
 	}
-	ln, err := net.Listen("tcp", h.http)
-	if err != nil {
-		return nil, fmt.Errorf("%w; choose another --http address", err)
+	return nil
+}
+
+// listen returns the optional port that a flag names, or nil if addr is empty.
+func (h *host) listen(flag, addr string) net.Listener {
+	if addr == "" {
+		return nil
 	}
-	return ln, nil
+	return openOptionalPort(func() (net.Listener, error) {
+		tcp, err := net.ResolveTCPAddr("tcp", addr)
+		if err != nil {
+			return nil, err
+		}
+		if err := h.checkExposure(addr, tcp); err != nil { // a name may not have resolved at the start
+			return nil, err
+		}
+		return net.Listen("tcp", tcp.String())
+	}, h.out.logger().With("flag", flag))
+}
+
+func closePort(port net.Listener) {
+	if port != nil {
+		_ = port.Close() // nobody has been served there
+	}
 }

@@ -167,6 +167,15 @@ func TestUnsafeZooKeeperInTheClearIsRefused(t *testing.T) {
 		{"--zookeeper-plain-as", c.certs + "/p1/tls.crt", "only as a client"},
 		{"--zookeeper-plain-as", foreign + "/alice/tls.crt", "unknown authority"},
 		{"--zookeeper-plain-as", "alice", "give the path"},
+	} {
+		proxy := c.plainProxy(bad[0], bad[1])
+		proxy.stderr.await(t, "admits nobody")
+		proxy.stderr.await(t, bad[2])
+		expect.Equal(t, askIfOK("127.0.0.1", loopback(c.port+40)), "")
+		proxy.signal(syscall.SIGTERM)
+		proxy.wantExit(0)
+	}
+	for _, bad := range [][3]string{
 		{"--zookeeper-plain-as", "", "give all of"},
 		{"--zookeeper-plain-from", "", "give all of"},
 		{"--zookeeper-plain-from", "127.0.0.1,0.0.0.0/0", "much of the Internet"},
@@ -178,4 +187,14 @@ func TestUnsafeZooKeeperInTheClearIsRefused(t *testing.T) {
 	} {
 		c.plainProxy(bad[0], bad[1]).wantFailure(2, bad[2])
 	}
+}
+
+func TestPortInTheClearOpensOnceItHasACertificate(t *testing.T) {
+	c := startSharedCell(t)
+	port, file := loopback(c.port+40), filepath.Join(t.TempDir(), "tls.crt")
+	c.plainProxy("--zookeeper-plain-as", file).stderr.await(t, "admits nobody")
+	c.bastion("ls", "/team", "--cell", loopback(c.port+20), "--pin", "--certs", c.certs+"/alice").wantExit(0)
+	expect.Equal(t, askIfOK("127.0.0.1", port), "")
+	expect.Is(t, os.WriteFile(file, must(os.ReadFile(c.certs+"/alice/tls.crt")), 0o600), nil)
+	eventually(t, "it admits callers", func() bool { return askIfOK("127.0.0.1", port) == "imok" })
 }

@@ -44,7 +44,7 @@ func (f plainFlags) load(creds *trust.Credentials) (*zookeeper.Plain, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--zookeeper-plain-from: %w", err)
 	}
-	as, err := creds.LoadDelegate(f.certificate)
+	as, err := creds.NewDelegate(f.certificate)
 	if err != nil {
 		return nil, fmt.Errorf("--zookeeper-plain-as: %w", err)
 	}
@@ -64,17 +64,18 @@ func (h *host) listenForZooKeeper() (ports zooKeeperPorts, err error) {
 	if err := pb.CheckMount(h.zooKeeperMount); err != nil {
 		return ports, fmt.Errorf("--zookeeper-mount: %w", err)
 	}
-	if h.zooKeeper != "" {
-		if ports.main, err = net.Listen("tcp", h.zooKeeper); err != nil {
-			return ports, fmt.Errorf("%w; choose another --zookeeper address", err)
-		}
-	}
+	ports.main = h.listen("--zookeeper", h.zooKeeper)
 	if ports.plain != nil {
-		if ports.plain.Listener, err = net.Listen("tcp", h.plain.addr); err != nil {
-			return ports, fmt.Errorf("%w; choose another --zookeeper-plain address", err)
-		}
+		ports.plain.Listener = h.listen("--zookeeper-plain", h.plain.addr)
 	}
 	return ports, nil
+}
+
+func (p zooKeeperPorts) close() {
+	closePort(p.main)
+	if p.plain != nil {
+		closePort(p.plain.Listener)
+	}
 }
 
 // serveZooKeeper answers at the ports, if there are any. It returns the function that hangs up on every client, so that they move.

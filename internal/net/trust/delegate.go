@@ -7,7 +7,7 @@ import (
 	"crypto/x509"
 	"fmt"
 	"os"
-	"time"
+	"sync/atomic"
 
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -16,30 +16,17 @@ import (
 type Delegate struct {
 	server *Credentials
 	file   string
-	self   Identity
+	self   atomic.Pointer[Identity] // nil until Check has first succeeded
 }
 
-// LoadDelegate reads a client's certificate, and needs no key. One that has expired or is revoked loads, so that
-// it cannot keep a server from starting, and fails Check.
-func (c *Credentials) LoadDelegate(file string) (*Delegate, error) {
+// NewDelegate names the file of a client's certificate, and needs no key. Only Check reads
+// the file, so that nothing which becomes of it can keep a server from starting.
+func (c *Credentials) NewDelegate(file string) (*Delegate, error) {
 	file, err := AbsolutePath(file)
 	if err != nil {
 		return nil, err
 	}
-	shown, id, err := readHolder(file)
-	if err != nil {
-		return nil, err
-	}
-	b, _ := c.current()
-	switch _, err = b.verify(shown, x509.ExtKeyUsageClientAuth); {
-	case id.Role != pb.Principal_CLIENT:
-		return nil, fmt.Errorf("%s is the certificate of %v; callers that prove nothing may act only as a client, so issue one with --role client", file, id)
-	case id.Cell != c.self.Cell:
-		return nil, fmt.Errorf("%s is the certificate of %v, which is not of cell %s", file, id, c.self.Cell)
-	case err != nil && time.Now().Before(expiry(shown)):
-		return nil, fmt.Errorf("%s: %w", file, err)
-	}
-	return &Delegate{server: c, file: file, self: id}, nil
+	return &Delegate{server: c, file: file}, nil
 }
 
 func readHolder(file string) (shown []*x509.Certificate, id Identity, err error) {
@@ -56,22 +43,31 @@ func readHolder(file string) (shown []*x509.Certificate, id Identity, err error)
 	return shown, id, nil
 }
 
-// Principal returns who it is. That never changes.
-func (d *Delegate) Principal() *pb.Principal { return d.self.Principal() }
+// Principal returns who it is, once Check has succeeded. That never changes.
+func (d *Delegate) Principal() *pb.Principal { return d.self.Load().Principal() }
 
-// Check reads the file again, and says why the server would not now admit that certificate's holder.
+// Check reads the file, and says why the server would not now admit that certificate's holder.
 func (d *Delegate) Check() error {
 	shown, id, err := readHolder(d.file)
-	if err != nil {
+	switch {
+	case err != nil:
 		return err
-	}
-	if id != d.self {
-		return fmt.Errorf("%s now names %v, not %v; that takes a restart", d.file, id, d.self)
+	case id.Role != pb.Principal_CLIENT:
+		return fmt.Errorf("%s is the certificate of %v; callers that prove nothing may act only as a client, so issue one with --role client", d.file, id)
+	case id.Cell != d.server.self.Cell:
+		return fmt.Errorf("%s is the certificate of %v, which is not of cell %s", d.file, id, d.server.self.Cell)
 	}
 	b, _ := d.server.current()
 	verified, err := b.verify(shown, x509.ExtKeyUsageClientAuth)
 	if err == nil {
 		_, err = b.admit(verified)
 	}
-	return err
+	if err != nil {
+		return fmt.Errorf("%s: %w", d.file, err)
+	}
+	d.self.CompareAndSwap(nil, &id)
+	if self := *d.self.Load(); id != self {
+		return fmt.Errorf("%s now names %v, not %v; that takes a restart", d.file, id, self)
+	}
+	return nil
 }
