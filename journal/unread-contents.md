@@ -49,6 +49,5 @@ With its manifests zeroed, a start took 0.2 s for 1 MB of contents, and 2.8 s fo
 
 ## Still open
 
-- A blob file whose index is damaged hides all its values, though they may be intact. The file is kept.
 - A start with a damaged log or `BASTION` label sets the data aside, even if no record is lost. A salvage then saves it all. To go on by itself a start would have to know whose directory it is, and that the log's end is whole.
 - If a damaged block holds nodes, and the process is killed before its rebuild, no copy is left. That is in the guarantees.

@@ -391,3 +391,16 @@ func TestReplicaWithUnreadFilesIsRepairedOnceThereAreOtherVoters(t *testing.T) {
 	must(t, cell.Restart(2))
 	expectRepair(ctx, t, cell, c)
 }
+
+func TestKnownIssueCellOfOneThatStartsWithADamagedBlockOfNodesLosesThem(t *testing.T) {
+	s := startSole(t, 1, 1000)
+	must(t, errors.Join(s.client.Close(), s.Replicas[0].Close()))
+	s.replace(smallContents, "!")
+	must(t, s.Restart(0))
+	knownbug.Expect(t, func() error {
+		if len(s.glob("quarantine")) > 0 {
+			return errors.New("the cell's only data has been set aside")
+		}
+		return nil
+	})
+}

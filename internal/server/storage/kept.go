@@ -76,17 +76,21 @@ func (s *Store) RemoveKept() error {
 
 // A Search reads the values in the folders that Rebuilds have kept. It is for one goroutine.
 type Search struct {
-	roots    []folder
-	searches func(folderName string) bool
-	options  *pebble.Options
-	isDone   map[string]bool         // the paths of the files that have been read without a failure
-	wasRead  map[string]map[int]bool // the blocks of the other blob files that have been
+	roots      []folder
+	searches   func(folderName string) bool
+	options    *pebble.Options
+	isDone     map[string]bool         // the paths of the files that have been read without a failure
+	wasRead    map[string]map[int]bool // the blocks of the other blob files that have been
+	wasScanned map[string]bool         // those with no index that have been, whole
 }
 
 func newSearch(opts Options, searches func(string) bool, roots ...folder) *Search {
 	o := pebbleOptions(opts, newFailureLatch(), noPause)
 	o.EnsureDefaults()
-	return &Search{roots: roots, searches: searches, options: o, isDone: map[string]bool{}, wasRead: map[string]map[int]bool{}}
+	return &Search{
+		roots: roots, searches: searches, options: o,
+		isDone: map[string]bool{}, wasRead: map[string]map[int]bool{}, wasScanned: map[string]bool{},
+	}
 }
 
 // Search returns a new Search.
@@ -138,6 +142,9 @@ func (s *Search) passOver(ctx context.Context, dir folder, keys []string, visit 
 func (s *Search) readBlob(ctx context.Context, dir folder, name string, visit func([]byte)) (failure error) {
 	r, err := openBlob(dir, name)
 	if err != nil {
+		if path := dir.join(name); !s.wasScanned[path] && !IsShortage(err) {
+			s.wasScanned[path] = scanBlob(ctx, dir, name, visit) == nil
+		}
 		return err
 	}
 	defer r.close()
