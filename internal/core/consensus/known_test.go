@@ -1,0 +1,28 @@
+package consensus
+
+import (
+	"testing"
+
+	"github.com/tallowmere/bastion/internal/test/knownbug"
+)
+
+// Three grow to five, and the change is committed but in no flushed store. The power fails, and two of the first three lose their disks.
+// The other three see just what they would if those two had withdrawn the change, and committed writes by themselves.
+func TestKnownIssueGrowthThatLosesTwoOldDisksBeforeItIsDurableNeedsASalvage(t *testing.T) {
+	c, master, rest := servingCell(t, 3)
+	c.run(timeout)
+	c.add(master)
+	last := c.addReplica()
+	last.start()
+	c.check(master.node.AddMember(master.clock(), last.name, last.addr(), ImagesMayExist))
+	c.await("the change is committed", func() bool { return master.node.log.position.members.voters() == 5 })
+	if master.node.MembersAreDurable() {
+		c.fail("the operator's command has succeeded already")
+	}
+	c.crash(c.replicas...)
+	c.run(timeout) // so that no message on its way tells of the commit
+	master.restartWith(image{})
+	rest[0].restartWith(image{})
+	c.start(c.replicas...)
+	knownbug.Expect(t, c.checkServes)
+}
