@@ -12,8 +12,8 @@ import (
 // maxAncestors bounds what every report and greeting carries. The first cell's id is always kept. A restore adds two.
 const maxAncestors = 64
 
-// WithAncestors returns the founding position of a cell that is restored from a backup with that lineage.
-func (p Position) WithAncestors(lineage []uint64) Position {
+// withAncestors returns the founding position of a cell that is restored from a backup with that lineage.
+func (p Position) withAncestors(lineage []uint64) Position {
 	next := p
 	next.ancestors = slices.Clone(lineage)
 	if excess := len(lineage) - maxAncestors; excess > 0 {

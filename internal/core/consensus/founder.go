@@ -92,7 +92,7 @@ func (f *founder) handleIntroduction(now clock.Instant, msg *pb.PeerMessage) {
 		return
 	case f.log.isFounding() && theirs.configHash != ours.configHash:
 		first, second := min(f.cfg.Name, msg.From), max(f.cfg.Name, msg.From)
-		f.refusals.refuse(now, msg, fmt.Sprintf("%s and %s were prepared with different releases, members or options, or from different backups: "+
+		f.refusals.refuse(now, msg, fmt.Sprintf("%s and %s were prepared with different releases, members or options (such as --replace and --as-copy), or from different backups: "+
 			"empty the data directory of each founder, and prepare them all alike", first, second))
 		return
 	case f.log.isFounding():

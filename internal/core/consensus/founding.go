@@ -22,7 +22,7 @@ import (
 // Every Position has its cell's founding, so that any member can tell a founder
 // whose disk has gone back to before the exchange from the founder of another cell.
 type founding struct {
-	configHash uint64   // a hash of the founders' names, the first state, and the options
+	configHash uint64   // a hash of the founders' names and addresses, the first state, and the options
 	nonces     []uint64 // in order of name; zero if not yet known; never changed in place
 	raised     limit    // the cell's limit, if it was founded with a higher one than the founders' number gives; otherwise zero
 	declared   declaration
@@ -43,6 +43,10 @@ type FoundOptions struct {
 	// GuardsSoleVoters means that the cell begins at version 9 or later: see sole.go.
 	GuardsSoleVoters bool
 
+	// Ancestors is the lineage of the cell that this one replaces, if any: see ancestry.go.
+	// All founders must share its first and last ids, which give the id that callers keep.
+	Ancestors []uint64
+
 	// RequireProof means that the cell never starts without a majority that is proven or vouched for. All founders must share it.
 	//
 	// Former members' disks can then do no harm even if wall clocks are wrong, and no change of members needs the
@@ -62,7 +66,7 @@ type FoundOptions struct {
 // before its first start; its log may be empty. The nonce must be random, and
 // contents is a hash of what else is in the store.
 //
-// All founders must be given the same members and contents, and all must be up
+// All founders must be given the same members, options and contents, and all must be up
 // for the first election.
 func Found(members []Member, self string, nonce, contents uint64) (Position, error) {
 	return FoundOptions{}.Found(members, self, nonce, contents)
@@ -72,10 +76,8 @@ func Found(members []Member, self string, nonce, contents uint64) (Position, err
 func (o FoundOptions) Found(members []Member, self string, nonce, contents uint64) (Position, error) {
 	sorted := membership(slices.Clone(members))
 	slices.SortFunc(sorted, func(a, b Member) int { return strings.Compare(a.Name, b.Name) })
-	configHash := binary.BigEndian.AppendUint64(nil, contents)
 	for i, m := range sorted {
 		sorted[i].ID = founderID(m.Name)
-		configHash = binary.BigEndian.AppendUint64(configHash, sorted[i].ID)
 	}
 	if err := sorted.check(); err != nil {
 		return Position{}, err
@@ -89,14 +91,10 @@ func (o FoundOptions) Found(members []Member, self string, nonce, contents uint6
 		return Position{}, err
 	}
 	f := founding{nonces: make([]uint64, len(sorted)), declared: declared}
-	if declared != 0 {
-		configHash = append(configHash, 0, byte(declared))
-	}
 	if o.RequireProof { // mutant:limit-Found
 		f.raised = unlimited
-		configHash = append(configHash, byte(unlimited))
 	}
-	f.configHash = xxhash.Sum64(configHash)
+	f.configHash = o.hash(f, sorted, contents)
 	f.nonces[place] = nonce | 1 // mutant:identity-Found
 	// No log holds entry 1, so an empty replica always begins with a snapshot,
 	// which tells it who the members are.
@@ -105,7 +103,23 @@ func (o FoundOptions) Found(members []Member, self string, nonce, contents uint6
 		at.history.stamp = o.Date.UnixNano()
 		at.history.guarded = o.GuardsSoleVoters && declared.allowsNoBadDisks()
 	}
-	return at.sealed(Position{}), nil
+	return at.sealed(Position{}).withAncestors(o.Ancestors), nil
+}
+
+// hash covers all that founders must share, but for the cell's name, which every connection checks.
+func (o FoundOptions) hash(f founding, members membership, contents uint64) uint64 {
+	words := []uint64{contents, uint64(f.declared), uint64(f.raised)}
+	for _, m := range members {
+		words = append(words, m.ID, xxhash.Sum64String(m.Addr))
+	}
+	if len(o.Ancestors) > 0 {
+		words = append(words, o.Ancestors[0], o.Ancestors[len(o.Ancestors)-1])
+	}
+	var encoded []byte
+	for _, word := range words {
+		encoded = binary.BigEndian.AppendUint64(encoded, word)
+	}
+	return xxhash.Sum64(encoded)
 }
 
 func (p Position) withFounding(f founding) Position {

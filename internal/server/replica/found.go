@@ -36,7 +36,10 @@ func FoundWith(cfg Config, cellVersion uint32, records func(add func(state.Recor
 	for i, m := range cfg.Members {
 		members[i] = consensus.Member{Name: m.Name, Addr: m.Addr}
 	}
-	options := consensus.FoundOptions{RequireProof: cfg.RequireProof, BadDisks: cfg.BadDisks, GuardsSoleVoters: cellVersion >= node.SoleVoterVersion}
+	options := consensus.FoundOptions{
+		RequireProof: cfg.RequireProof, BadDisks: cfg.BadDisks, Ancestors: cfg.Ancestors,
+		GuardsSoleVoters: cellVersion >= node.SoleVoterVersion,
+	}
 	if cellVersion >= node.HistoryVersion {
 		options.Date = time.Now()
 	}
@@ -60,8 +63,7 @@ func FoundWith(cfg Config, cellVersion uint32, records func(add func(state.Recor
 		return err
 	}
 	if err := d.saveFirstState(records, func(contents uint64) (consensus.Position, error) {
-		at, err := options.Found(members, cfg.Name, rand.Uint64(), contents)
-		return at.WithAncestors(cfg.Ancestors), err
+		return options.Found(members, cfg.Name, rand.Uint64(), contents)
 	}); err != nil {
 		return err
 	}
