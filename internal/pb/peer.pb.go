@@ -323,6 +323,8 @@ type PeerMessage struct {
 	Transfer uint64 `protobuf:"fixed64,201,opt,name=transfer,proto3" json:"transfer,omitempty"`
 	// Likewise: the connection is to go on with that transfer, which an earlier one began.
 	Resumes bool `protobuf:"varint,202,opt,name=resumes,proto3" json:"resumes,omitempty"`
+	// Likewise: while the receiver waits for its own disk, it may say that it goes on, and the sender then waits too.
+	WaitsForDisk bool `protobuf:"varint,210,opt,name=waits_for_disk,json=waitsForDisk,proto3" json:"waits_for_disk,omitempty"`
 	// On HEARTBEAT_REPLY: the bytes of snapshots that the sender's run has received, those of entries
 	// that it has applied, and the committed ones that it has yet to apply. See consensus/pace.go.
 	SnapshotBytes  uint64 `protobuf:"varint,203,opt,name=snapshot_bytes,json=snapshotBytes,proto3" json:"snapshot_bytes,omitempty"`
@@ -788,6 +790,13 @@ func (x *PeerMessage) GetTransfer() uint64 {
 func (x *PeerMessage) GetResumes() bool {
 	if x != nil {
 		return x.Resumes
+	}
+	return false
+}
+
+func (x *PeerMessage) GetWaitsForDisk() bool {
+	if x != nil {
+		return x.WaitsForDisk
 	}
 	return false
 }
@@ -1348,7 +1357,7 @@ func (x *PeerMember) GetReplaces() string {
 // A PeerFounding is what a replica knows of how its cell began.
 type PeerFounding struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A hash of the founders' names and of the first state, which all must share.
+	// A hash of the founders, their options and the first state, which all must share.
 	ConfigHash uint64 `protobuf:"fixed64,1,opt,name=config_hash,json=configHash,proto3" json:"config_hash,omitempty"`
 	// Each founder's random number, in order of name; zero if not yet known.
 	Nonces []uint64 `protobuf:"fixed64,2,rep,packed,name=nonces,proto3" json:"nonces,omitempty"`
@@ -2140,7 +2149,7 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"peer.proto\x12\n" +
-	"bastion.v1\x1a\vframe.proto\x1a\tlog.proto\x1a\x0equestion.proto\x1a\rrequest.proto\"\x9a\x15\n" +
+	"bastion.v1\x1a\vframe.proto\x1a\tlog.proto\x1a\x0equestion.proto\x1a\rrequest.proto\"\xc1\x15\n" +
 	"\vPeerMessage\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.bastion.v1.PeerMessage.KindR\x04kind\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -2215,7 +2224,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x11supports_version7\x18\xad\x01 \x01(\bR\x10supportsVersion7\x12\x1d\n" +
 	"\trefilling\x18\xc8\x01 \x01(\bR\trefilling\x12\x1b\n" +
 	"\btransfer\x18\xc9\x01 \x01(\x06R\btransfer\x12\x19\n" +
-	"\aresumes\x18\xca\x01 \x01(\bR\aresumes\x12&\n" +
+	"\aresumes\x18\xca\x01 \x01(\bR\aresumes\x12%\n" +
+	"\x0ewaits_for_disk\x18\xd2\x01 \x01(\bR\fwaitsForDisk\x12&\n" +
 	"\x0esnapshot_bytes\x18\xcb\x01 \x01(\x04R\rsnapshotBytes\x12$\n" +
 	"\rapplied_bytes\x18\xcc\x01 \x01(\x04R\fappliedBytes\x12(\n" +
 	"\x0funapplied_bytes\x18\xcd\x01 \x01(\x04R\x0eunappliedBytes\x12&\n" +

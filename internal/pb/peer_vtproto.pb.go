@@ -49,6 +49,18 @@ func (m *PeerMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WaitsForDisk {
+		i--
+		if m.WaitsForDisk {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.ShortcutBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShortcutBytes))
 		i--
@@ -2109,6 +2121,9 @@ func (m *PeerMessage) SizeVT() (n int) {
 	if m.ShortcutBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShortcutBytes))
 	}
+	if m.WaitsForDisk {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4124,6 +4139,26 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitsForDisk", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WaitsForDisk = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

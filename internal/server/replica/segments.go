@@ -7,6 +7,8 @@ package replica
 //     segments have come, and goes on from there. Neither end's store notices.
 //   - The sender has no more in flight than the link delivers in a moment. TCP alone would fill the link's
 //     queue, which the master's heartbeats share: see delaywindow.go.
+//
+// Between reads the receiver may wait for any number of syncs. It says meanwhile that it goes on, so that the sender's timeout measures only the link.
 
 import (
 	"context"
@@ -19,6 +21,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -163,8 +166,10 @@ func (w *segmentWriter) resumeAfter(err error) error {
 
 // A segmentReader is the receiver's end of one transfer. One goroutine reads and writes, and any may resume or close it.
 type segmentReader struct {
-	ctx      context.Context
-	received uint64 // segments
+	ctx context.Context
+
+	reading  sync.Mutex // is held throughout a Read or a Write
+	received uint64     // segments
 	buf      []byte
 	unread   []byte
 	accepted io.ReadWriteCloser // the connection on which it has last said so
@@ -181,6 +186,8 @@ func newSegmentReader(ctx context.Context, conn io.ReadWriteCloser) *segmentRead
 }
 
 func (r *segmentReader) Read(p []byte) (int, error) {
+	r.reading.Lock()
+	defer r.reading.Unlock()
 	for len(r.unread) == 0 {
 		conn, err := r.awaitConn()
 		if err != nil {
@@ -213,6 +220,28 @@ func (r *segmentReader) readSegment(conn io.ReadWriteCloser) error {
 	r.received++
 	_, err := conn.Write([]byte{snapshotTaken})
 	return err
+}
+
+// keepSenderWaiting speaks at intervals, unless the reader is waiting for the sender. It returns once the transfer has ended.
+// A sender of release 0.8 does not know snapshotGoesOn. It calls again after each timeout, and waits on if that call is accepted.
+func (r *segmentReader) keepSenderWaiting(knowsGoesOn bool) {
+	for clock.Sleep(r.ctx, wire.LinkIdleTimeout) {
+		r.mu.Lock()
+		conn, isFinal := r.conn, r.isFinal
+		r.mu.Unlock()
+		if isFinal {
+			return
+		}
+		if conn == nil || !r.reading.TryLock() {
+			continue
+		}
+		if knowsGoesOn {
+			_, _ = conn.Write([]byte{snapshotGoesOn}) // the next read finds a failure
+		} else {
+			_ = r.accept(conn) // likewise
+		}
+		r.reading.Unlock()
+	}
 }
 
 // accept is the first word on each connection.
@@ -252,6 +281,11 @@ func (r *segmentReader) Write(p []byte) (int, error) {
 	r.mu.Unlock()
 	conn, err := r.awaitConn()
 	if err != nil {
+		return 0, err
+	}
+	r.reading.Lock()
+	defer r.reading.Unlock()
+	if err := r.accept(conn); err != nil { // the sender may have called again since the last read
 		return 0, err
 	}
 	return conn.Write(p)
@@ -300,8 +334,12 @@ func (r *segmentReader) replace(conn io.ReadWriteCloser) {
 	signal(r.changed)
 }
 
+// readWord returns the receiver's next word, other than that it goes on.
 func readWord(conn io.Reader) (byte, error) {
 	var word [1]byte
-	_, err := io.ReadFull(conn, word[:])
-	return word[0], err
+	for {
+		if _, err := io.ReadFull(conn, word[:]); err != nil || word[0] != snapshotGoesOn {
+			return word[0], err
+		}
+	}
 }

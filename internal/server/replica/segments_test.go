@@ -2,12 +2,17 @@ package replica
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"math/rand/v2"
 	"net"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/test/expect"
 )
 
@@ -64,4 +69,55 @@ func TestSegmentsArriveOnceAndInOrderOverConnectionsThatBreak(t *testing.T) {
 	if !bytes.Equal(<-received, stream) || resumed < 10 {
 		t.Errorf("other bytes arrived, over %d connections", resumed+1)
 	}
+}
+
+// sendToASlowDisk sends a byte to a receiver that takes minutes before it reads, and again before its verdict.
+// It returns how often the sender has had to call again.
+func sendToASlowDisk(t *testing.T, knowsGoesOn bool) (calls int) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	// A pipe has no buffer, so a goroutine stands for the socket's.
+	connect := func() (near, far net.Conn) {
+		near, middle := net.Pipe()
+		buffer, far := net.Pipe()
+		for _, way := range [][2]net.Conn{{middle, buffer}, {buffer, middle}} {
+			go func() {
+				_, _ = io.Copy(way[0], way[1]) // either end may hang up
+				_ = way[0].Close()
+			}()
+		}
+		return wire.WithIdleTimeout(near), wire.WithIdleTimeout(far)
+	}
+	near, far := connect()
+	reader := newSegmentReader(ctx, far)
+	defer reader.Close()
+	go reader.keepSenderWaiting(knowsGoesOn)
+	go func() {
+		clock.Sleep(ctx, 5*time.Minute) // to make a database
+		_, _ = reader.Read(make([]byte, 1))
+		clock.Sleep(ctx, 5*time.Minute) // to flush it
+		_, _ = reader.Write([]byte{snapshotOffered})
+	}()
+	writer := expect.That(newSegmentWriter(ctx, near, func() (io.ReadWriteCloser, error) {
+		near, far := connect()
+		if calls++; reader.resume(far) == nil {
+			return nil, errors.Join(errSnapshotRefused, far.Close())
+		}
+		return near, nil
+	})).OK(t)
+	expect.That(writer.Write([]byte{1})).OK(t)
+	expect.Is(t, writer.awaitVerdict(), nil)
+	return calls
+}
+
+func TestSenderWaitsForAReceiverThatWaitsForItsDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { expect.Equal(t, sendToASlowDisk(t, true), 0) })
+}
+
+func TestSenderOfTheLastReleaseWaitsByCallingAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if sendToASlowDisk(t, false) == 0 {
+			t.Error("it was sent a word that it does not know")
+		}
+	})
 }

@@ -31,7 +31,7 @@ import (
 const (
 	snapshotCorrupt = 0 // its records do not add up: see selfcheck.go
 	snapshotOffered = 1 // it is on the receiver's disk, and has been offered to its node
-	snapshotGoesOn  = 2 // and another byte will follow: see delegate.go
+	snapshotGoesOn  = 2 // and another byte will follow: see delegate.go and segments.go
 
 	// These are only for one that comes in segments: see segments.go.
 	snapshotAccepted = 3 // and eight bytes follow, with the count of segments that have come
@@ -107,6 +107,7 @@ func (r *Replica) streamSnapshot(to *pb.Address, header *pb.PeerMessage) error {
 
 	header = proto.CloneOf(header)
 	header.Transfer = rand.Uint64() | 1
+	header.WaitsForDisk = true
 	if err := wire.WriteMessage(conn, header); err != nil {
 		return err
 	}
@@ -203,6 +204,9 @@ func (r *Replica) takeSnapshot(conn *incomingSnapshot, header *pb.PeerMessage, f
 	defer conn.Conn.Close()
 	if r.watch.refusesSnapshot() || !r.snapshots.admit(clock.Now(), conn) {
 		return
+	}
+	if conn.segments != nil {
+		go conn.segments.keepSenderWaiting(header.WaitsForDisk)
 	}
 	accepted, err := r.stageSnapshot(conn, header)
 	next := clock.Now()

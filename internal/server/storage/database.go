@@ -75,7 +75,7 @@ func openDatabase(dir folder, opts Options, create bool) (*database, error) {
 	var err error
 	switch {
 	case create:
-		err = dir.create()
+		err = inOrder(dir.create, func() error { return markFormat(dir, o) })
 	case opts.mayBeDamaged:
 		o.DisableConsistencyCheck = true // a table that is missing may have held only contents
 		_, err = readManifest(dir, o)

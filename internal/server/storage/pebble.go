@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 )
 
 // Flushes and compactions pause after each step, unless somebody is waiting for
@@ -65,6 +66,16 @@ func pebbleOptions(opts Options, latch *failureLatch, pause func()) *pebble.Opti
 		opts.tunePebble(o)
 	}
 	return o
+}
+
+// markFormat states the format of a database that is yet to be created. Pebble would begin
+// at its oldest, and raise that eleven times, with four syncs for each.
+func markFormat(dir folder, o *pebble.Options) error {
+	marker, _, err := atomicfs.LocateMarker(o.FS, dir.path, "format-version")
+	if err != nil {
+		return err
+	}
+	return errors.Join(marker.Move(o.FormatMajorVersion.String()), marker.Close())
 }
 
 // classifyError interprets an error from Pebble, which does not mark every kind of
