@@ -52,4 +52,4 @@ A connection for each call showed in the changes: a write of 1 KiB took 14 ms ag
   Java gave up an attempt after about a second. Now a connection on a server that the client has left ends only after 1.5 s of silence, and an attempt has over 3 s.
 - **`slow_links` still fails.** Three runs of that trial alone, side by side on a machine with a load of about 190, gave 16 violations of P10 through agents, 3 for Java directly, and none for Go.
   The longest waits were 5.4, 5.9 and 4.8 s, and sessions with leases of 3 s were lost. No answer was wrong. A renewal through an agent takes a connection, a greeting and the call, where Go's takes one trip.
-  The next step is to keep a connection for each caller's session. It must then be read while it is idle, or its proxy reports the session as unread.
+  [Connections are now kept](bugs/one-program-at-an-agent-cost-another-its-lock.md). We then wrote: the next step is to keep a connection for each caller's session. It must then be read while it is idle, or its proxy reports the session as unread.

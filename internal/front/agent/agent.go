@@ -5,7 +5,7 @@
 //
 //   - Calls that name no session are made in the agent's one session, whose cache answers the reads.
 //   - Calls that name a session go to the server that the agent's own session is using (route.go). The agent keeps
-//     nothing of that session and never renews it, so its locks end with their holder, and outlive the agent.
+//     only connections for that session and never renews it, so its locks end with their holder, and outlive the agent.
 //   - A caller is admitted by the user that owns its socket (users.go).
 package agent
 
@@ -24,6 +24,8 @@ import (
 	"github.com/tallowmere/bastion/internal/front/gateway"
 	"github.com/tallowmere/bastion/internal/front/metrics"
 	"github.com/tallowmere/bastion/internal/front/web"
+	"github.com/tallowmere/bastion/internal/net/fair"
+	"github.com/tallowmere/bastion/internal/net/trust"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -90,15 +92,27 @@ func (a *Agent) Serve(ctx context.Context) error {
 
 	pages := http.NewServeMux()
 	pages.Handle("GET /metrics", metrics.AgentHandler(a.current))
+	gate := wire.NewGate()
+	callers := gate.MaxClients() / 2 // the other descriptors are for their calls' connections to the cell
+	gate.Clients.Connections = fair.NewEvictingPool(fair.Fixed(callers))
+	lines := gateway.NewLines(callers, a.router.life, a.router.doubtIfLate)
+	defer lines.Close()
+	refusals := trust.NewRefusalLog(a.cfg.Logger)
+	onFull := func() {
+		refusals.Log("error", "the agent has too many calls or connections; raise its limit on descriptors, or run more agents")
+	}
 	data := gateway.Config{
+		Lines: lines, MaxCalls: callers, OnFull: onFull,
 		Connect: a.router.connect, Sessions: oneSession{a.client}, Cached: a.cfg.CacheBytes > 0, Ready: a.ready, Timeout: a.cfg.Timeout,
 		CutOffFor: func() time.Duration { return 0 }, // its client leaves a server that is, and takes the callers along
 
 		KeptWaiting: a.isKeptWaiting,
 	}
-	gate := wire.NewGate()
 	port := web.Port{Data: data, Pages: pages, Welcome: a.router.welcome, Logger: a.cfg.Logger}
-	return port.Serve(ctx, func(srv *http.Server) error { return caller.ServeUnpaced(srv, gate.Listener(a.listener), gate) })
+	return port.Serve(ctx, func(srv *http.Server) error {
+		srv.Handler = keepRoom(gate.Clients.Connections, onFull, srv.Handler)
+		return caller.ServeUnpaced(srv, gate.Listener(a.listener), gate)
+	})
 }
 
 // Stats returns the counts of the agent's latest session.

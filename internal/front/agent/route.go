@@ -1,7 +1,7 @@
 package agent
 
 // The Go client already finds a server that is well, of the right cell and in the right zone. So the agent has no
-// policy of its own for its callers' sessions: each of their calls gets a connection to that same server.
+// policy of its own for its callers' sessions: their calls go to that same server.
 
 import (
 	"context"
@@ -25,7 +25,7 @@ type route struct {
 }
 
 const (
-	// lateGreeting is how long a server may take to greet a caller's connection before we doubt it.
+	// lateGreeting is how long a server may take to greet a caller's connection, or to answer on one that was kept, before we doubt it.
 	lateGreeting = 100 * time.Millisecond
 	// maxSilence is that of a server which the client has left. The gateway pings three times in it.
 	maxSilence = 1500 * time.Millisecond
@@ -80,7 +80,7 @@ func (r *router) connect(ctx context.Context, hello *pb.Hello) (net.Conn, *pb.We
 	conn := &routedConn{}
 	conn.watch(r.cell, to)
 	defer context.AfterFunc(conn.life, cancel)()
-	defer time.AfterFunc(lateGreeting, func() { r.doubt(ctx) }).Stop()
+	defer r.doubtIfLate(ctx)()
 	nc, welcome, err := wire.Dial(ctx, r.dial, to.addr, hello)
 	if err != nil {
 		conn.end()
@@ -91,6 +91,13 @@ func (r *router) connect(ctx context.Context, hello *pb.Hello) (net.Conn, *pb.We
 	conn.heardAt.Store(int64(clock.Now()))
 	context.AfterFunc(conn.life, func() { _ = nc.Close() })
 	return conn, welcome, nil
+}
+
+// life ends with the latest route.
+func (r *router) life() context.Context { return r.latest.Load().life }
+
+func (r *router) doubtIfLate(ctx context.Context) (stop func() bool) {
+	return time.AfterFunc(lateGreeting, func() { r.doubt(ctx) }).Stop
 }
 
 func (r *router) doubt(ctx context.Context) {

@@ -30,6 +30,7 @@ const (
 type userListener struct {
 	net.Listener
 	users    []uint32 // nil for all
+	mapping  userMapping
 	log      *trust.RefusalLog
 	refusing chan struct{}
 }
@@ -42,6 +43,15 @@ func listen(addr string, allow []string, log *slog.Logger) (net.Listener, error)
 	if users != nil && !knowsOwners {
 		return nil, errors.New("this system does not say which user a caller is; to admit all the users of this machine, give --allow '*'")
 	}
+	var mapping userMapping
+	if users != nil {
+		if mapping, err = readUserMapping(); err != nil {
+			return nil, fmt.Errorf("the agent cannot tell users apart: %w", err)
+		}
+		if i := slices.IndexFunc(users[1:], mapping.isUnknown); i >= 0 {
+			return nil, fmt.Errorf("--allow %s: %w", allow[i], errUnmapped)
+		}
+	}
 	at, err := net.ResolveTCPAddr("tcp", addr)
 	if err != nil {
 		return nil, err
@@ -53,7 +63,7 @@ func listen(addr string, allow []string, log *slog.Logger) (net.Listener, error)
 	if err != nil {
 		return nil, fmt.Errorf("%w; choose another address to listen at", err)
 	}
-	return &userListener{l, users, trust.NewRefusalLog(log), make(chan struct{}, maxRefusals)}, nil
+	return &userListener{l, users, mapping, trust.NewRefusalLog(log), make(chan struct{}, maxRefusals)}, nil
 }
 
 // lookUpUsers returns the agent's own user and those named, or nil for all.
@@ -97,6 +107,9 @@ func (l *userListener) admit(from, to netip.AddrPort) error {
 		return nil
 	}
 	owner, err := ownerOf(from, to)
+	if err == nil && l.mapping.isUnknown(owner) {
+		err = errUnmapped
+	}
 	if err != nil {
 		return fmt.Errorf("the agent cannot tell which user is calling: %w", err)
 	}

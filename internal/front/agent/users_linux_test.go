@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -42,4 +43,24 @@ func TestUserWhoIsNotNamedIsRefused(t *testing.T) {
 	if response.StatusCode != http.StatusForbidden || !strings.Contains(advice, "--allow") {
 		t.Errorf("got %s: %s", response.Status, advice)
 	}
+}
+
+func TestUserThatANamespaceDoesNotMapIsNobodyInParticular(t *testing.T) {
+	own := os.Geteuid()
+	for table, wantAdmitted := range map[string]bool{
+		"         0          0 4294967295\n": true,
+		fmt.Sprintf("%d 1500 1\n", own):      false,
+		"":                                   false,
+	} {
+		l := expect.That(listen("127.0.0.1:0", nil, slog.New(slog.DiscardHandler))).OK(t).(*userListener)
+		defer l.Close()
+		l.mapping = expect.That(parseUserMapping(table, fmt.Sprintln(own))).OK(t) // as if the agent were nobody
+		nc := expect.That(net.Dial("tcp", l.Addr().String())).OK(t)
+		defer nc.Close()
+		if err := l.admit(nc.LocalAddr().(*net.TCPAddr).AddrPort(), l.Addr().(*net.TCPAddr).AddrPort()); (err == nil) != wantAdmitted {
+			t.Errorf("with the map %q it says %v", table, err)
+		}
+	}
+	partial := expect.That(parseUserMapping("1500 1500 1\n", "65534\n")).OK(t)
+	expect.Equal(t, []bool{partial.isUnknown(1500), partial.isUnknown(1501), partial.isUnknown(65534)}, []bool{false, true, true})
 }

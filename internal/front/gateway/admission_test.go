@@ -5,6 +5,7 @@ import (
 	"net/http/httptest"
 	"testing"
 
+	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/front/gateway/api"
 	"github.com/tallowmere/bastion/internal/net/fair"
 	"github.com/tallowmere/bastion/internal/pb"
@@ -36,5 +37,19 @@ func TestEveryKindThatTravelsHasACode(t *testing.T) {
 		if kind := pb.Code(number); codes[kind] == 0 && !local[kind] {
 			t.Errorf("%v has no gRPC code", kind)
 		}
+	}
+}
+
+func TestOnlyAnAcquireThatWaitsIsCountedWithTheWatches(t *testing.T) {
+	d := newAdmission()
+	d.waiting = fair.NewHeadroomLimiter(0)
+	var err error
+	isServed := false
+	handler := d.admit(d.limit(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		isServed, err = true, beginToWait(r.Context())
+	})))
+	handler(httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, api.BastionAcquireProcedure, nil))
+	if !isServed || bastion.RetryAfter(err) == 0 {
+		t.Errorf("served: %v; to wait gives %v", isServed, err)
 	}
 }

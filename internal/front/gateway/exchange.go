@@ -22,12 +22,14 @@ const retryInterval = 500 * time.Millisecond
 var (
 	errNoMaster    = fmt.Errorf("%w: this gateway is in touch with no master; try another", bastion.ErrUnavailable)
 	errKeptWaiting = pb.Errorf(pb.Code_OVERLOADED, "the cell is back, and has yet to find time for this machine; go on calling")
+	errLineDead    = errors.New("the kept connection is dead")
 	errNoSession   = pb.Errorf(pb.Code_INVALID, "give the secret of a session, from Open")
 )
 
 // An exchange is one question put to the proxy in the name of a caller's session.
 type exchange struct {
 	session uint64 // the secret; 0 to open one
+	request uint64 // its number; 0 for a KeepAlive
 	// ask makes the question, each time that it is to be sent.
 	ask func() *pb.ClientFrame
 	// answers is shown each frame that comes back, until it returns true.
@@ -51,22 +53,58 @@ func (s service) run(ctx context.Context, x exchange) error {
 	return caller.UntilCutOff(ctx, s.CutOffFor, func(ctx context.Context) error { return s.converse(ctx, x) })
 }
 
+// converse tries a kept line first. If that has died meanwhile it asks again on a new one, which is safe for every question (P8).
 func (s service) converse(ctx context.Context, x exchange) error {
+	if kept := s.Lines.take(x.session, x.request); kept != nil {
+		err := s.converseOn(ctx, kept, x, true)
+		if !errors.Is(err, errLineDead) {
+			return err
+		}
+		s.Lines.distrust(x.session)
+	}
+	l, began := s.Lines.newLine(x.session), time.Now()
 	nc, _, err := s.dial(ctx, &pb.Hello{Session: x.session})
 	if err != nil {
+		s.Lines.discard(l)
 		return err
 	}
-	conn := wire.NewConn(nc, wire.ClientLimits)
-	defer conn.Close()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go repeat(ctx, conn, x.ask)
+	l.Conn = wire.NewConn(nc, wire.ClientLimits)
+	l.patience = max(leastLinePatience, 3*time.Since(began))
+	return s.converseOn(ctx, l, x, false)
+}
 
+// converseOn keeps or discards the line.
+func (s service) converseOn(ctx context.Context, l *line, x exchange, wasKept bool) error {
+	asking, stopAsking := context.WithCancel(ctx)
+	defer stopAsking()
+	asked := make(chan int, 1)
+	go func() { asked <- repeat(asking, l.Conn, x.ask) }()
+	spare := context.AfterFunc(ctx, l.Hangup)
+	err := s.awaitAnswer(ctx, l, x, wasKept)
+	stopAsking()
+	if isOpen := spare(); err != nil || !isOpen {
+		s.Lines.discard(l)
+		return err
+	}
+	if <-asked > 1 {
+		l.repeatedThrough = max(l.repeatedThrough, x.request)
+	}
+	s.Lines.keep(l)
+	return nil
+}
+
+func (s service) awaitAnswer(ctx context.Context, l *line, x exchange, wasKept bool) error {
 	awaitsVouch := false
+	endDoubt := func() bool { return false }
+	if wasKept {
+		endDoubt = s.Lines.doubt(ctx)
+	}
 	for inTouch := time.Now(); time.Since(inTouch) < s.Timeout+retryInterval; {
 		f := &pb.ServerFrame{}
-		if err := conn.Receive(f); err != nil {
-			return fmt.Errorf("%w: %w", bastion.ErrUnavailable, errors.Join(ctx.Err(), err))
+		err := receive(ctx, l, f, wasKept)
+		endDoubt()
+		if err != nil {
+			return err
 		}
 		if x.answers(f) {
 			return nil
@@ -81,6 +119,21 @@ func (s service) converse(ctx context.Context, x exchange) error {
 	return noMaster(awaitsVouch)
 }
 
+// receive fails with errLineDead if a kept line breaks, or brings nothing for longer than a pong should take.
+func receive(ctx context.Context, l *line, f *pb.ServerFrame, wasKept bool) error {
+	if wasKept {
+		defer time.AfterFunc(retryInterval+l.patience, l.Hangup).Stop()
+	}
+	switch err := l.Receive(f); {
+	case err == nil:
+		return nil
+	case wasKept && ctx.Err() == nil:
+		return errLineDead
+	default:
+		return fmt.Errorf("%w: %w", bastion.ErrUnavailable, errors.Join(ctx.Err(), err))
+	}
+}
+
 func noMaster(awaitsVouch bool) error {
 	if awaitsVouch {
 		return fmt.Errorf("%w: %w", bastion.ErrUnavailable, pb.ErrAwaitsVouch)
@@ -88,14 +141,15 @@ func noMaster(awaitsVouch bool) error {
 	return errNoMaster
 }
 
-// repeat asks until ctx ends, and then hangs up.
-func repeat(ctx context.Context, conn *wire.Conn, ask func() *pb.ClientFrame) {
-	defer conn.Hangup()
+// repeat asks until ctx ends.
+func repeat(ctx context.Context, conn *wire.Conn, ask func() *pb.ClientFrame) (times int) {
 	for more := true; more; more = clock.Sleep(ctx, retryInterval) {
 		f := ask()
 		f.Ping = true
 		conn.Send(f, false)
+		times++
 	}
+	return times
 }
 
 // request returns the reply to a request, or its error.
@@ -107,6 +161,7 @@ func (s service) request(ctx context.Context, session uint64, r *pb.Request) (*p
 	var reply *pb.Reply
 	err := s.run(ctx, exchange{
 		session: session,
+		request: r.Id,
 		ask:     func() *pb.ClientFrame { return &pb.ClientFrame{Requests: []*pb.Request{r}} },
 		answers: func(f *pb.ServerFrame) bool {
 			for _, reply = range f.Replies {
