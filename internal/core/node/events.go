@@ -17,6 +17,9 @@ func (n *Node) ProposeAct(now clock.Instant, act *pb.Act) *pb.Error {
 	return n.master.ProposeAct(now, act)
 }
 
+// TakesActs reports whether this is the master, and is serving.
+func (n *Node) TakesActs(now clock.Instant) bool { return n.serving(now) }
+
 // SaveSoon ends the wait for the next Save, since somebody wants its events.
 func (n *Node) SaveSoon(now clock.Instant) {
 	n.saves.saveAt = min(n.saves.saveAt, now.Add(-maxSaveDelay))

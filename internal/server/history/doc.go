@@ -10,7 +10,7 @@
 //	copy.go      fills holes from the other replicas, and mend.go takes back what only this one has trimmed
 //	keep.go      holds the files to their age and size, erases what is purged, and merges small files
 //	usage.go     finds the subtrees that are over their share, and trims.go says what they have lost
-//	serve.go     takes calls, and has administrators' acts logged
+//	serve.go     takes calls, and has administrators' acts logged, which acts.go keeps until then
 //	purge.go     waits for every replica to erase
 //	query.go     makes a page of events, and rights.go says who may see each
 //

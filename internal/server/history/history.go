@@ -80,14 +80,15 @@ type History struct {
 
 	hasRecorded atomic.Bool // or has tried to, and so knows what it lacks
 
-	mu      sync.Mutex
-	files   snapshot
-	changed chan struct{} // closed and replaced when any of these changes
-	erased  int           // so many of the purges are done, and on the disk
-	floor   pb.Position   // it has let go of all through this, and does not want it again
-	lost    []span        // the holes that no peer could fill when last asked
-	acts    []loggedAct   // the last few
-	damaged []uint64      // the ids of segments that could not be read
+	mu       sync.Mutex
+	files    snapshot
+	changed  chan struct{} // closed and replaced when any of these changes
+	erased   int           // so many of the purges are done, and on the disk
+	floor    pb.Position   // it has let go of all through this, and does not want it again
+	lost     []span        // the holes that no peer could fill when last asked
+	acts     []loggedAct   // the last few
+	unlogged []*pb.Act     // those that this replica has yet to have logged
+	damaged  []uint64      // the ids of segments that could not be read
 }
 
 // A snapshot is what the history has at one moment. Nothing in it changes.
@@ -172,6 +173,7 @@ func (h *History) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	running.Go(func() { newKeeper(h).run(ctx) })
 	running.Go(func() { h.keepCopying(ctx) })
+	running.Go(func() { h.keepLoggingActs(ctx) })
 	(&recorder{history: h, builder: newBlockBuilder()}).run(ctx)
 	running.Wait()
 }
@@ -198,7 +200,14 @@ func (h *History) load() error {
 			return err
 		}
 	}
-	h.update(func() { h.files.segments, h.files.isLoaded = sound, true })
+	acts, err := h.dir.loadActs()
+	if err != nil {
+		return err
+	}
+	h.update(func() {
+		h.files.segments, h.files.isLoaded = sound, true
+		h.unlogged = append(h.unlogged, acts...)
+	})
 	h.measure()
 	return nil
 }

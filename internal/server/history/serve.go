@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"hash/maphash"
-	"math/rand/v2"
 	"slices"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -162,12 +161,6 @@ type loggedAct struct {
 
 func (h *History) noteAct(e *pb.HistoryEvent) {
 	h.update(func() { h.acts = append(h.acts[max(len(h.acts)-rememberedActs, 0):], loggedAct{e.Act, e.Position()}) })
-}
-
-// Note has every replica record what an administrator has done. It tries until it has, or ctx ends.
-func (h *History) Note(ctx context.Context, principal, detail string) error {
-	_, err := h.log(ctx, &pb.Act{Id: rand.Uint64() | 1, Principal: principal, Detail: detail})
-	return err
 }
 
 // findAct returns where one of the last few is. The caller has the lock.

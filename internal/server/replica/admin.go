@@ -37,7 +37,7 @@ func (r *Replica) serveAdmin(nc net.Conn, who *pb.Principal) {
 	}
 	if request.Backup != 0 {
 		log.Info("sending a backup to an operator")
-		r.noteAct(who, request)
+		r.logAct(who, describeAct(r.cfg.Name, request), intentWait)
 		if err := r.sendBackup(conn, request.Backup); err != nil {
 			r.snapshotFailed("could not send a backup", nc.RemoteAddr().String(), err)
 		}
@@ -50,7 +50,7 @@ func (r *Replica) serveAdmin(nc net.Conn, who *pb.Principal) {
 	}
 	reply := &pb.AdminReply{Error: r.awaitsHistory(request)}
 	if reply.Error == nil {
-		reply = r.administer(request)
+		reply = r.administerFor(who, request)
 	}
 	switch {
 	case request.Locate, request.AddressOf != "": // it changes nothing

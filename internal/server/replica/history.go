@@ -21,7 +21,7 @@ import (
 
 const (
 	historyIdleTimeout = time.Minute // of a connection for its calls
-	// An operator's reply waits so long for the act to be in the history, and the replica goes on trying for the longer time.
+	// An operator's reply waits so long for the act to be in the history, and after the longer time the replica logs that it is not.
 	actWait    = pb.HistoryCallTime / 8
 	actTimeout = time.Minute
 )
@@ -77,22 +77,25 @@ func checkHistoryCall(caller *pb.Principal, call *pb.HistoryCall) *pb.Error {
 
 // noteAct records in the history what an operator has had done.
 func (r *Replica) noteAct(who *pb.Principal, request *pb.AdminRequest) {
-	detail := describeAct(r.cfg.Name, request)
-	if detail == "" {
-		return
+	if detail := describeAct(r.cfg.Name, request); detail != "" {
+		r.logAct(who, detail, actWait)
 	}
+}
+
+// logAct waits so long for an event to be in the history, and then goes on trying by itself.
+func (r *Replica) logAct(who *pb.Principal, detail string, wait time.Duration) {
 	noted := make(chan struct{})
 	r.running.Go(func() {
 		defer close(noted)
 		ctx, cancel := context.WithTimeout(r.ctx, actTimeout)
 		defer cancel()
 		if err := r.history.Note(ctx, who.Name, detail); err != nil {
-			r.cfg.Logger.Info("an operator's act is not in the history", "who", who.Name, "act", detail, "error", err)
+			r.cfg.Logger.Info("an operator's act is not yet in the history", "who", who.Name, "act", detail, "error", err)
 		}
 	})
 	select {
 	case <-noted:
-	case <-clock.After(actWait):
+	case <-clock.After(wait):
 	}
 }
 
