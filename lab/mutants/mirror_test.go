@@ -12,7 +12,7 @@ func init() {
 			edit("mirror-digest", "record.Digest != w.record.Digest", "false")},
 		{"mirror", "a runner takes another source", refusals, edit("mirror-source", `record.State != ""`, "false")},
 		{"mirror", "a runner deletes what the destination had", refusals, never("mirror-empty")},
-		{"mirror", "a file that becomes unreadable is deleted", refusals, never("mirror-unreadable")},
+		{"mirror", "a file that becomes unreadable is deleted", catcher{"mirror", "TestFileThatIsClosedWhileARunnerFollowsIsNotDeleted"}, never("mirror-unreadable")},
 		{"mirror", "a runner with fewer rights goes on from another's record", catcher{"mirror", "TestRunnerThatMayReadLessDoesNotGoOnFromAnothersRecord"}, skip("mirror-takeover")},
 		{"mirror", "a runner overlooks what it may not read in the copy", catcher{"mirror", "TestCopyWithANodeThatItsRunnerMayNotReadIsNotWhole"}, never("mirror-hidden")},
 		{"mirror", "an ephemeral file in the copy stops its runner", catcher{"mirror", "TestEphemeralFileInTheCopyKeepsItFromBeingWholeAndStopsNothingElse"}, never("mirror-pinned")},

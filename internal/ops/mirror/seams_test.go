@@ -75,6 +75,17 @@ func TestRunnerThatMayReadLessDoesNotGoOnFromAnothersRecord(t *testing.T) {
 	expect.Equal(t, p.stateOf(p.to), p.stateOf(p.from))
 }
 
+func TestFileThatIsClosedWhileARunnerFollowsIsNotDeleted(t *testing.T) {
+	p := startPair(t)
+	p.commit(p.from, bastion.OpMkdir(root), bastion.OpSetACL(root, bastion.ACL{Read: "*"}), write("/f", "one"))
+	r, ended := p.runner(bastion.WithPrincipal("alice", false)), make(chan error, 1)
+	go func() { ended <- p.failure(r) }()
+	p.awaitEqual()
+	p.commit(p.from, bastion.OpSetACL(root+"/f", bastion.ACL{}))
+	expect.Is(t, <-ended, bastion.ErrPermission)
+	expect.That(p.to.Stat(p.ctx, root+"/f")).OK(t)
+}
+
 func TestCopyWithANodeThatItsRunnerMayNotReadIsNotWhole(t *testing.T) {
 	p := startPair(t)
 	p.commit(p.from, write("/f", "one"))
