@@ -247,7 +247,7 @@ func (g generations) guard(root string, ops []Op) []Op {
 		path := op.op.Path
 		if name.IsWithin(path, root) && !touches(ops[:i], path) {
 			guarded[i].op = &pb.Op{
-				Kind: op.op.Kind, Path: path, Contents: op.op.Contents, Parents: op.op.Parents, Acl: op.op.Acl,
+				Kind: op.op.Kind, Path: path, Contents: op.op.Contents, Parents: op.op.Parents, Acl: op.op.Acl, IfDirAclGeneration: op.op.IfDirAclGeneration,
 				IfGeneration: new(g[path].contents), IfAclGeneration: pb.GuardUnlessZero(g[path].acl),
 			}
 		}

@@ -9,6 +9,8 @@ package bastion
 
 import (
 	"context"
+	"crypto/rand"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -22,6 +24,9 @@ type revertPlanner struct {
 	rights      *revertRights
 	outerChecks []Op            // they fail once a new root would inherit another ACL than rights.outerACL
 	setsACLs    map[string]bool // has each directory in which nodes are made; true if any of those needs an ACL set
+
+	// guardsInPlace has each new node test its own directory. That takes no step, but needs cell version 9, and a lone transaction.
+	guardsInPlace bool
 
 	plan         *Revert
 	acls         map[string]ACL // of those directories, while their nodes are made
@@ -41,6 +46,9 @@ func planRevert(ctx context.Context, c *Client, goal *revertGoal) (*Revert, erro
 	if err := p.planSteps(nil); err != nil {
 		return nil, err
 	}
+	if err := p.makeAtomicIfItFits(ctx, c); err != nil {
+		return nil, err
+	}
 	if len(p.plan.transactions) <= 1 {
 		p.guardTheRest()
 		return p.plan, p.rights.err
@@ -54,6 +62,28 @@ func planRevert(ctx context.Context, c *Client, goal *revertGoal) (*Revert, erro
 	}
 	p.plan.refusal = p.rights.refusal(p.needs, lists)
 	return p.plan, p.rights.err
+}
+
+// makeAtomicIfItFits plans again if it is only the checks of directories that do not fit one transaction.
+func (p *revertPlanner) makeAtomicIfItFits(ctx context.Context, c *Client) error {
+	if n := len(p.plan.transactions); n < 2 || n > 3 { // there are no more checks than steps
+		return nil
+	}
+	inPlace := *p
+	inPlace.guardsInPlace = true
+	if err := inPlace.planSteps(nil); err != nil || len(inPlace.plan.transactions) > 1 {
+		return err
+	}
+	absent := "/" + rand.Text()
+	guarded := OpMkdir(absent)
+	guarded.op.IfDirAclGeneration = 1
+	switch _, err := c.commitWithinQuota(ctx, []Op{OpCheck(absent, ifInstance(1)), guarded}); {
+	case errors.Is(err, ErrGone):
+		*p = inPlace
+	case !errors.Is(err, ErrInvalid): // as from a cell or a proxy that has no such guards
+		return err
+	}
+	return nil
 }
 
 // aclAbove returns the ACL that a new node at a path would have, or unknownACL. The checks fail once that is no longer so.
@@ -254,9 +284,20 @@ func (p *revertPlanner) create(path string) {
 		step, op := p.setACL(path, inherited, acl)
 		steps, ops = append(steps, step), append(ops, op)
 	} else if path != p.root && path != ListDir {
-		ops = slices.Insert(ops, 0, OpCheck(dir)) // mutant:H3-directory
+		ops = p.guardDirectory(dir, ops[0]) // mutant:H3-directory
 	}
 	p.add(steps, ops...)
+}
+
+// guardDirectory returns the operations that make a node only if its directory has the planned ACL.
+func (p *revertPlanner) guardDirectory(dir string, create Op) []Op {
+	if !p.guardsInPlace {
+		return []Op{OpCheck(dir), create}
+	}
+	if now := p.now.find(dir); now != nil && !touches(p.last(), dir) {
+		create.op.IfDirAclGeneration = now.ACLGeneration
+	}
+	return []Op{create}
 }
 
 func (p *revertPlanner) setACL(path string, from, to ACL) (RevertStep, Op) {

@@ -12,6 +12,7 @@ Only the chosen ones were built.
 |---|---|---|---|
 | A new node's ACL | Always set it | Two steps a file, so 65 files are no longer atomic. It takes the right to change ACLs, which most writers lack. | |
 | | Check the directory's ACL generation in each transaction | One step for each directory. The generation may be the revert's own, so guards are filled in as it runs. | chosen |
+| | Have the new node's own operation test that | A new field, and so cell version 9. The checks alone were the first fix, and took the atomicity from 100 files in 50 directories. | chosen, if only the checks do not fit |
 | A directory's ACL | Always last | A directory that was closed shows its old names meanwhile, and one that is read-only today cannot be filled. | |
 | | First, but keep today's writers until the end if the old ones lack the caller | It must know which lists have the caller. | chosen |
 | Which lists have the caller | Read them | By default only administrators may. | |

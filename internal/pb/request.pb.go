@@ -2500,9 +2500,11 @@ type Op struct {
 	Sequential bool  `protobuf:"varint,20,opt,name=sequential,proto3" json:"sequential,omitempty"`
 	Delta      int64 `protobuf:"varint,21,opt,name=delta,proto3" json:"delta,omitempty"`
 	// For an import's MKDIR or IMPORT_ZK: the node must be new. It and all below it seem absent until it is published.
-	Stage         bool `protobuf:"varint,22,opt,name=stage,proto3" json:"stage,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Stage bool `protobuf:"varint,22,opt,name=stage,proto3" json:"stage,omitempty"`
+	// For CREATE and MKDIR, from cell version 9: the ACL generation that the node's directory must have. A revert uses it if it has no room for a CHECK.
+	IfDirAclGeneration uint64 `protobuf:"varint,23,opt,name=if_dir_acl_generation,json=ifDirAclGeneration,proto3" json:"if_dir_acl_generation,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Op) Reset() {
@@ -2624,6 +2626,13 @@ func (x *Op) GetStage() bool {
 		return x.Stage
 	}
 	return false
+}
+
+func (x *Op) GetIfDirAclGeneration() uint64 {
+	if x != nil {
+		return x.IfDirAclGeneration
+	}
+	return 0
 }
 
 type Acquire struct {
@@ -4302,7 +4311,7 @@ const file_request_proto_rawDesc = "" +
 	"\x06cancel\x18) \x01(\bR\x06cancel\"L\n" +
 	"\x03Txn\x12 \n" +
 	"\x03ops\x18\x01 \x03(\v2\x0e.bastion.v1.OpR\x03ops\x12#\n" +
-	"\rimport_number\x18\x02 \x01(\x06R\fimportNumber\"\xed\x04\n" +
+	"\rimport_number\x18\x02 \x01(\x06R\fimportNumber\"\xa0\x05\n" +
 	"\x02Op\x12'\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x13.bastion.v1.Op.KindR\x04kind\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x1a\n" +
@@ -4320,7 +4329,8 @@ const file_request_proto_rawDesc = "" +
 	"sequential\x18\x14 \x01(\bR\n" +
 	"sequential\x12\x14\n" +
 	"\x05delta\x18\x15 \x01(\x03R\x05delta\x12\x14\n" +
-	"\x05stage\x18\x16 \x01(\bR\x05stage\"~\n" +
+	"\x05stage\x18\x16 \x01(\bR\x05stage\x121\n" +
+	"\x15if_dir_acl_generation\x18\x17 \x01(\x04R\x12ifDirAclGeneration\"~\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05CHECK\x10\x00\x12\t\n" +
 	"\x05WRITE\x10\x01\x12\n" +

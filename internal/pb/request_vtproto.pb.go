@@ -2182,6 +2182,13 @@ func (m *Op) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IfDirAclGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IfDirAclGeneration))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.Stage {
 		i--
 		if m.Stage {
@@ -4467,6 +4474,9 @@ func (m *Op) SizeVT() (n int) {
 	}
 	if m.Stage {
 		n += 3
+	}
+	if m.IfDirAclGeneration != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.IfDirAclGeneration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10700,6 +10710,25 @@ func (m *Op) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Stage = bool(v != 0)
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfDirAclGeneration", wireType)
+			}
+			m.IfDirAclGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IfDirAclGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -66,6 +66,8 @@ func (op *Op) validateTarget() *Error {
 	switch {
 	case op.Delta != 0 && op.Kind != Op_ADD:
 		return Errorf(Code_INVALID, "only an ADD has a delta")
+	case op.IfDirAclGeneration != 0 && (op.Kind != Op_CREATE && op.Kind != Op_MKDIR || op.Sequential || op.Stage || op.Parents):
+		return Errorf(Code_INVALID, "only a plain CREATE or MKDIR can test its directory's ACL")
 	case op.Kind == Op_ADD && name.IsWithin(op.Path, ListDir):
 		return Errorf(Code_INVALID, "%s is for lists of principals, and cannot hold a counter", ListDir)
 	case (op.Kind >= Op_IMPORT_ZK || op.Kind == Op_SET_ACL) && !op.Sequential:

@@ -12,4 +12,4 @@ a file that was made meanwhile stayed unnoticed, and files could grow into a quo
 
 **Tests.** `TestARevertLeavesThePastStateOrChangesNothingAndOpensNothingOnTheWay` holds random trees, ACLs and lists to a model after every transaction. `revertseams_test.go` has the single cases.
 
-**Cost.** The subtree is read three times, where it was read twice. A directory that gains nodes takes one of a transaction's 128 steps.
+**Cost.** The subtree is read three times, where it was read twice. Below cell version 9, a directory that gains nodes takes one of a transaction's 128 steps.

@@ -54,6 +54,7 @@ var undoMutants = []mutant{
 	{"H3", "it goes by the look of a name", catcher{"history", "TestARevertKnowsASequentialFileByHowItWasMade"}, edit("H3-written-here", "e.Revision == instance", "e.Revision == 0")},
 	{"H3", "it overlooks a ZooKeeper ACL", catcher{"history", "TestARevertRefusesWhateverZooKeepersClientsHaveChanged"}, never("H3-zookeeper")},
 	{"H3", "a file inherits from a directory that has just been opened", undoMeanwhile, skip("H3-directory")},
+	{"H3", "a full transaction inherits from a directory that has just been opened", catcher{"history", "TestARevertOf128StepsIsAtomicAndStillGuardsItsDirectories"}, never("H3-dirGuard")},
 	{"H3", "it overlooks a file that is made while it runs", undoMeanwhile, never("H3-result")},
 	{"H3", "a list keeps its new members while old contents come back", undoModel, never("H3-lists")},
 	{"H3", "it begins though the caller cannot finish", undoModel, never("H3-rights")},

@@ -234,7 +234,10 @@ func (d *draft) create(op *pb.Op) *pb.Error {
 		}
 		n.owner = d.session.Token
 	}
-	return d.link(op.Path, n, op.Parents)
+	if err := d.link(op.Path, n, op.Parents); err != nil {
+		return err
+	}
+	return d.checkDirACL(op)
 }
 
 func (d *draft) ownedEphemerals() int { return d.drafter.ephemeralCount(d.session) + d.ephemerals }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 const queueLen = 300 // so that it takes several transactions
@@ -244,6 +245,27 @@ func TestARefusedImportRemovesNoOther(t *testing.T) {
 	if got := s.serve("/to"); got != queueLen {
 		t.Errorf("it imported %d items", got)
 	}
+}
+
+// The cell does not say how much of a quota an unfinished import takes, so that is known only once it has gone.
+func TestKnownIssueAnImportThatIsRefusedForQuotaMayHaveRemovedItsTenantsOwn(t *testing.T) {
+	s := newSite(t)
+	for _, dir := range []string{"/to", "/from"} {
+		s.do(bastion.OpMkdir(dir), bastion.OpSetACL(dir, bastion.ACL{Read: "*", Write: "team"}))
+	}
+	e := s.exportQueue()
+	must(s.alice.Commit(s.ctx, write("/to/elsewhere/f", "")))
+	s.stopAfter(2, s.alice, e, "/to/copy")
+	must(0, s.admin.SetQuota(s.ctx, "alice", bastion.Quota{Files: queueLen + 4}))
+	if _, err := e.Import(s.ctx, s.alice, "/to/copy", Options{}, quiet); !errors.Is(err, bastion.ErrLimit) {
+		t.Fatalf("it gave %v", err)
+	}
+	knownbug.Expect(t, func() error {
+		if len(must(Unfinished(s.ctx, s.admin, "/"))) == 0 {
+			return errors.New("the unfinished import has gone")
+		}
+		return nil
+	})
 }
 
 func TestAMergeDoesNotBeginIfAnothersImportIsInItsWay(t *testing.T) {

@@ -18,6 +18,7 @@ import (
 	"github.com/tallowmere/bastion/internal/ops/admin"
 	"github.com/tallowmere/bastion/internal/ops/transfer"
 	"github.com/tallowmere/bastion/internal/server/replica"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
 	"github.com/tallowmere/bastion/internal/test/testcell"
 )
 
@@ -114,6 +115,23 @@ func TestARevertKnowsASequentialFileByHowItWasMade(t *testing.T) {
 	}
 }
 
+// No node records whether it is sequential, and an import shows only that its files were named elsewhere.
+func TestKnownIssueARevertSkipsAnImportedFileWhoseNameEndsInARevision(t *testing.T) {
+	c := startCell(t, 1, replica.Config{})
+	file := fmt.Sprintf("/d/snapshot-%020d", c.do(bastion.OpMkdir("/from")))
+	c.do(write("/from"+file, "good"))
+	c.copyByImport("/from", "/to", transfer.Options{})
+	then := c.do(write("/other", ""))
+	c.do(write("/to"+file, "bad"))
+	plan := c.plan("/to", then)
+	knownbug.Expect(t, func() error {
+		if plan.Transactions() == 0 {
+			return fmt.Errorf("its steps are %v", plan.Steps)
+		}
+		return nil
+	})
+}
+
 func TestARevertFailsAndOpensNothingIfAnotherActsBetweenItsTransactions(t *testing.T) {
 	c := startCell(t, 1, replica.Config{})
 	stranger := c.as("stranger")
@@ -134,6 +152,29 @@ func TestARevertFailsAndOpensNothingIfAnotherActsBetweenItsTransactions(t *testi
 		if c.revert("/d", then); c.describe("/d") != want {
 			t.Fatal("a second revert did not do the rest")
 		}
+	}
+}
+
+func TestARevertOf128StepsIsAtomicAndStillGuardsItsDirectories(t *testing.T) {
+	c := startCell(t, 1, replica.Config{})
+	var writes, deletions []bastion.Op
+	for i := range 128 {
+		writes = append(writes, write(fmt.Sprint("/t/", i, "/f"), "secret"))
+		deletions = append(deletions, deleting(fmt.Sprint("/t/", i, "/f")))
+	}
+	then := c.do(writes...)
+	want := c.describe("/t")
+	c.do(deletions...)
+	plan := c.plan("/t", then)
+	if plan.Transactions() != 1 {
+		t.Fatalf("it takes %d transactions", plan.Transactions())
+	}
+	var once sync.Once // it is called when the revert has read the subtree again, and has yet to write
+	_, err := c.root.Revert(c.ctx, plan, bastion.WithProgress(func(int) { once.Do(func() { c.do(readers("/t/77", bastion.Everyone)) }) }))
+	is(t, err, bastion.ErrConflict)
+	c.refusesAt(c.root, "/t/77/f", c.do(readers("/t/77", "")), bastion.ErrNotFound)
+	if c.revert("/t", then); c.describe("/t") != want {
+		t.Error("it is not as it was")
 	}
 }
 

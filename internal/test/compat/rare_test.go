@@ -83,6 +83,14 @@ func (g *generator) exerciseRareRules() {
 	if g.version >= state.StagingVersion {
 		g.open(&pb.Principal{Name: "erin"}).stageSubtrees(g.open(principals[0]))
 	}
+	if g.version >= state.DirGuardVersion {
+		admin := g.open(principals[0])
+		admin.do(write(&pb.Op{Path: "/rare/guarded/first", Parents: true}))
+		made := g.state.Revision()
+		for _, generation := range []uint64{made - 1, made} {
+			admin.importing(0, &pb.Op{Kind: pb.Op_CREATE, Path: "/rare/guarded/second", IfDirAclGeneration: generation})
+		}
+	}
 }
 
 // lockALongPath has a lock saved in its node's record and in its own by turns, on each side of the length that decides it.
