@@ -49,10 +49,11 @@ In the scenarios of `internal/core/dial/testdata`, which are simulated:
 | whose servers each take 2 s to answer | 2.1 s | 3.5 s |
 | with a round trip of 1.1 s | 3.4 s | 5.2 s |
 
-A firewall that drops a caller's packets to some of its addresses costs it 3.5 s at each login. A session that reconnects greets nobody more. The cost to a whole fleet's start in TLS has not been measured.
+A firewall that drops a caller's packets to some of its addresses costs it 3.5 s at each login. A session that reconnects greets nobody more. The client's own work for a login among eighty proxies rose from about 0.15 to 0.3 ms (`BenchmarkLogin`, on a crowded machine). The cost to a whole fleet's start in TLS has not been measured.
 
 ## Wrong steps
 
 - The sample was first drawn without regard to the handshakes that were open. A caller that had met two hung proxies then greeted two more, and waited a second longer.
 - A new proxy gave a silent server a whole second after the rounds of its vote had already given it two. It joined 3 s after an outage, where its tests allow 2.5.
+- A hang-up ended the wait for a server. But a restoration is crowded just when a fleet moves to it, so one that says so is asked again.
 - Ending the agent's own session was not enough. Its callers' sessions use a route that stands while it has none.
