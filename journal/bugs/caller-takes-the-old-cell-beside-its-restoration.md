@@ -16,6 +16,8 @@ The old replicas did not look up their peers' names while their connections last
 **Tests.** The scenarios with a `restored` server, in Go and Python; `TestSessionEndsWhenItsCellsRestorationAnswersLate` and the others in its file; `TestLaterSessionDoesNotTakeACellThatHasBeenRestoredMeanwhile`;
 `TestAgentPassesNoCallToACellWhoseRestorationHasAnswered`; Python's `test_restoration.py`.
 
+The reproduction with an old proxy had to be changed once this release no longer worked with a cell of 0.7: it takes its backup with 0.7's command, and its control runs a proxy of 0.8.
+
 **Cost.** Three handshakes at a login in place of one, and longer waits beside dead servers. [The figures](../roll-call.md#what-it-costs) are also the new limits of the tests that pinned the old ones.
 
 **What is left.** A restoration that stays silent for longer than its wait is passed over, and the old cell is used until it answers (`TestKnownIssueRestorationThatStaysSilentIsPassedOver`).

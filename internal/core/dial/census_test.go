@@ -142,8 +142,24 @@ func TestSilenceFromBeforeACellAnsweredDoesNotCount(t *testing.T) {
 	c := NewCensus(Config{Cell: address.Cell{Identity: "prod", Addrs: []string{"10.0.0.1:1", "10.0.0.2:1", "10.0.0.3:1"}}})
 	c.EndRound(c.BeginRound(maxTargets))
 	c.Answered("10.0.0.3:1", &pb.Welcome{Cell: "prod", CellId: 2})
-	if c.Means(2, ToUse) {
+	if c.isChosen(2, ToUse) {
 		t.Error("the first server to answer after an outage was believed")
+	}
+}
+
+// A roll call may give the other server little time, and a twin that is no restoration must have had its round.
+func TestNoCellIsChosenBeforeItsRivalsHaveHadARound(t *testing.T) {
+	for identity, w := range map[address.Identity]*pb.Welcome{
+		"prod": {Cell: "prod", CellId: 1},
+		"":     {CellId: 1, Replicas: []*pb.Address{{Addr: "10.0.0.1:1"}, {Addr: "10.0.0.2:1"}}, SilentReplicas: []string{"10.0.0.2:1"}},
+	} {
+		c := NewCensus(Config{Cell: address.Cell{Identity: identity, Addrs: []string{"10.0.0.1:1", "10.0.0.2:1"}}})
+		c.Answered("10.0.0.1:1", w)
+		before := c.isChosen(1, ToUse)
+		c.EndRound(c.BeginRound(maxTargets))
+		if after := c.isChosen(1, ToUse); before || !after {
+			t.Errorf("given the identity %q, it is chosen before the round: %v, and after it: %v", identity, before, after)
+		}
 	}
 }
 

@@ -84,6 +84,17 @@ func TestVoteWaitsForSlowerServersAndThenUsesTheFirstConnection(t *testing.T) {
 	}
 }
 
+func TestVoteGivesATurnEvenToAServerThatIsKnownToBeHung(t *testing.T) {
+	d := expect.That(New(Caller{Cell: "a:1,b:1"}, 0)).OK(t)
+	first, _ := greetings(d, 0)
+	frozen := []string{map[string]string{"a:1": "b:1", "b:1": "a:1"}[first[0].Addr]}
+	members := []*pb.Address{{Addr: "a:1"}, {Addr: "b:1"}}
+	d.Answered(0, first[0].Attempt, &pb.Welcome{CellId: 1, Replicas: members, SilentReplicas: frozen, ReachedReplicas: frozen})
+	if now, id := login(d, func(string) *pb.Welcome { return nil }); id != 1 || now != clock.Instant(turn) {
+		t.Errorf("with half of its addresses silent, it took cell %d at %v", id, now)
+	}
+}
+
 func TestLearnedAddressMustLeadToTheCellThatNamedIt(t *testing.T) {
 	d := expect.That(New(Caller{Cell: "a:1"}, 0)).OK(t)
 	begun, _ := greetings(d, 0)
