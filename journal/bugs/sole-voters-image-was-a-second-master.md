@@ -18,6 +18,7 @@ So the first two are both built. The log expires only until a stamp, or the foun
 
 **Tests.** `sole_test.go`, with four mutants. In the model `SolePastExpires`, which is 0.8's rule, loses a commit, and each half of the fix is safe by itself. Those searches begin with one voter:
 one that shrinks first needs seven entries, and was stopped unfinished after 25 s. The simulator's seeds from 160,000,001 declare their bad disks.
+Without the word at a growth, 2 of the first 300 break P7 or P13. With it 1,400 passed. Real cells that 0.8 had grown were tried too: the image found its log expired, and an upgraded cell asked for the word.
 
 **Cost.** Such a cell of one needs a vouch after a week off, until it is at version 9. One that grew below version 9 is asked for the word when that voter leaves, even if it was given at the growth.
 
