@@ -48,6 +48,7 @@ func (d *Dialer) Answered(now clock.Instant, id ID, w *pb.Welcome) {
 	}
 	a.welcome = w
 	d.exert().find(a.server).hasHadTurn = true
+	d.effort.find(a.server).wasUnreachable = false
 	if d.census != nil {
 		d.census.Answered(a.server, w)
 	}

@@ -73,7 +73,6 @@ func (d *Dialer) advance(now clock.Instant) {
 	e.wakeAt = clock.Never
 	for _, a := range slices.Clone(e.attempts) {
 		if e.isDue(now, a.lateAt()) {
-			d.noteIfBack(now, a)
 			e.noteLate(a)
 		}
 		if a.stage != probing && e.isDue(now, a.since.Add(turn)) {
@@ -286,9 +285,11 @@ func (e *effort) connectTimeoutAt(server string) time.Duration {
 func (d *Dialer) Connected(now clock.Instant, id ID, remote string) {
 	a := d.attempt(id)
 	if a == nil {
+		d.noteConnection(now, address.Canonical(remote)) // a starved caller may have timed it out before it heard
 		return
 	}
 	e := d.exert()
+	d.noteConnection(now, a.server)
 	a.remote = address.Canonical(remote)
 	a.roundTrip = now.Sub(a.since)
 	a.stage = queued

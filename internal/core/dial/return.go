@@ -6,7 +6,7 @@ package dial
 // A crowded server has no time for a handshake, so two of the signs need none:
 //
 //   - it refuses the handshake, and says that it is crowded;
-//   - it was unreachable, now takes the connection, and lets the hello wait for a turn. One that is only frozen was never unreachable;
+//   - it was unreachable, has not answered since, and takes the connection, which costs it no CPU. One that is only frozen was never unreachable;
 //   - it answers for the caller's cell, and has a master.
 
 import (
@@ -26,9 +26,9 @@ func saysCrowded(err error) bool {
 	return ok && refusal.Code == pb.Code_OVERLOADED
 }
 
-// noteIfBack takes an attempt that has just become late.
-func (d *Dialer) noteIfBack(now clock.Instant, a *attempt) {
-	if a.stage == greeting && d.effort.find(a.server).wasUnreachable {
+// noteConnection takes a server that has accepted one.
+func (d *Dialer) noteConnection(now clock.Instant, server string) {
+	if d.effort != nil && d.effort.find(server).wasUnreachable {
 		d.signOfLifeAt = now
 	}
 }

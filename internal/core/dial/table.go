@@ -39,7 +39,7 @@ type endpoint struct {
 	hasHadTurn        bool // it has answered, failed or been silent for a turn
 	isWanted          bool // a search or a move has yet to try it
 	isDown            bool // its latest attempt failed at once, or it is a member and that failed or made no connection
-	wasUnreachable    bool // a connection to it has been refused, or has not been made in a turn
+	wasUnreachable    bool // a connection to it has been refused, or not made in a turn, since it last answered
 	wasUseless        bool // it has let us in, and that came to nothing
 	isAwake           bool // it has answered a probe since it was last tried
 }

@@ -172,6 +172,7 @@ class Connector:
         """Take a server's answer to a hello, which may be a refusal."""
         if a in self._effort.attempts:
             a.welcome = welcome
+            self._effort.table.find(a.server).was_unreachable = False
             self.book.note_restoration(a.address, welcome)
             if not self._has_session:
                 self.census.answered(a.server, welcome)

@@ -38,7 +38,7 @@ class Endpoint:
     has_had_turn: bool = False  # it has answered, failed or been silent for a turn
     is_wanted: bool = False  # a search has yet to try it
     is_down: bool = False  # its latest attempt failed at once, or it is a member and that failed or made no connection
-    was_unreachable: bool = False  # a connection to it has been refused, or has not been made in a turn
+    was_unreachable: bool = False  # a connection to it has been refused, or not made in a turn, since it last answered
     was_useless: bool = False  # it has let us in, and that came to nothing
     is_awake: bool = False  # it has answered a probe since it was last tried
 

@@ -119,8 +119,6 @@ class Effort:
         for a in list(self.attempts):
             p = self.table.find(a.server)
             if self.is_due(now, a.late_at()):
-                if a.stage is Stage.GREETING and p.was_unreachable:
-                    self.sign_of_life_at = now
                 self._note_late(a, p)
             if a.stage is not Stage.PROBING and self.is_due(now, a.since + TURN):
                 p.has_had_turn = self.table.find(a.remote).has_had_turn = True
@@ -225,6 +223,8 @@ class Effort:
         p = self.table.find(a.server)
         p.is_down = False
         p.due_at = now
+        if p.was_unreachable:
+            self.sign_of_life_at = now
         is_unranked = self.is_voting or a.server not in self.table.endpoints
         if is_unranked or (now >= self._next_handshake_at() and not self.in_stage(Stage.GREETING, a.server)):
             self.greet(now, a)
