@@ -80,10 +80,11 @@ serving-test:
 	go test -C lab -count=1 -timeout=30m ./promises -run 'TestLoadAsShipped|TestAFullMaster' -serving.long
 
 # This seed once found a bug. A minute is long enough to reach a trial.
-# The second run has what only a large cell does, with quotas and more of ZooKeeper's nodes.
+# The second run has what only a large cell does, with quotas and more of ZooKeeper's nodes. The third has that under the race detector.
 torture-test: build
 	bin/bastion-lab torture --seed 9000000 --duration 1m
 	go test -C lab -count=1 -v ./cmd/bastion-lab -run TestTortureAsIfLarge -large.for 50s
+	go test -C lab -count=1 -v ./cmd/bastion-lab -run TestLargeCellUnderTheRaceDetector -large.race
 
 # Bursts at full size against the shipped settings: no election, and a bystander is served within 5 s. It takes a minute.
 # CI does not run it, because any stall of the machine brings about an election. Run it alone after changing a port's limits.

@@ -1,0 +1,61 @@
+package main
+
+import (
+	"flag"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/tallowmere/bastion/lab/internal/overlay"
+)
+
+var raceLarge = flag.Bool("large.race", false, "run a cell that acts as a large one under the race detector")
+
+// asIfCrowded lowers the sizes from which a master leaves a gap between entries and gathers its answers, and a proxy reads by turns.
+var asIfCrowded = []overlay.Patch{
+	{File: "internal/core/master/workers.go", Old: "largeFromSessions = 50_000", New: "largeFromSessions = 50"},
+	{File: "internal/core/master/batcher.go", Old: "Len())*gapPerSession", New: "Len())*1000*gapPerSession"},
+	{File: "internal/net/wire/poll.go", Old: "peers <= fewPeers", New: "peers <= fewPeers/8"},
+	{File: "internal/net/wire/poll.go", Old: "min(conns, manyConns)", New: "min(1000*conns, manyConns)"},
+}
+
+var crowdedLandmarks = []landmark{
+	{"a thread ran one of several shards", "internal/server/workers/workers.go", "signal(p.finished)", "p.unfinished.Load() != 0"},
+	{"a change waited for the gap", "internal/core/master/batcher.go", "return b.proposedAt.Add(gap)", "len(b.unproposed[0].changes) > 0"},
+	{"a proxy read by turns", "internal/net/wire/poll.go", "longest := min(", "true"},
+}
+
+// Its leases are long and its load is light, since the detector makes the servers ten times as slow.
+const racedWorkload = `
+duration: 20s
+filesets: {f: {count: 50, size: {fixed: 300}}}
+locksets: {l: {count: 4}}
+groups:
+  g:
+    sessions: 100
+    ops:
+      - {op: read,  on: f, rate: 1000}
+      - {op: write, on: f, rate: 100}
+      - {op: lock,  on: l, rate: 10, hold: 100ms}
+events:
+  - {at: 5s, do: kill_master, for: 3s}
+  - {at: 13s, do: pause_master, for: 2s}
+`
+
+// A race ends its server, and the lab then fails the run.
+func TestLargeCellUnderTheRaceDetector(t *testing.T) {
+	patches := append(append(landmarkPatches(crowdedLandmarks), asIfLarge...), asIfCrowded...)
+	if !*raceLarge {
+		overlay.Flag(t, repository, patches...)
+		t.Skip("the patches apply; make torture-test does the run")
+	}
+	t.Setenv("GOFLAGS", "-race")
+	program, dir := patched(t, patches...), t.TempDir()
+	t.Setenv("GOMAXPROCS", "8") // which makes five shards on any machine
+	out, status := lab(t, "run", write(t, []byte(racedWorkload)), "--bastion", program, "--replicas", "3", "--proxies", "3", "--keep", "--dir", dir)
+	logs := readLogs(t, filepath.Join(dir, "*", "*.log"))
+	if _, report, hasRace := strings.Cut(logs, "WARNING: DATA RACE"); hasRace || status != 0 {
+		t.Fatalf("exit status %d:\n%s\n%.4000s", status, out, report)
+	}
+	wantLandmarks(t, logs, crowdedLandmarks)
+}
