@@ -73,6 +73,9 @@ func (s *State) NoteEventsOf(index uint64) {
 	l.next = pb.FirstNumberIn(index)
 }
 
+// HasManyUntakenEvents reports whether the changes must be taken soon, or else every path's history will have a gap.
+func (s *State) HasManyUntakenEvents() bool { return len(s.events.List) >= maxUntakenEvents/2 }
+
 func (l *eventLog) take() Events {
 	taken := l.Events
 	taken.LastRevision = l.state.meta.revision
