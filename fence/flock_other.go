@@ -11,3 +11,5 @@ import (
 func lockFile(*os.File) error { return errors.ErrUnsupported }
 
 func unlockFile(*os.File) error { return nil }
+
+func lockRecords(*os.File) error { return errors.ErrUnsupported }

@@ -55,6 +55,7 @@ func (m marks) stale(s bastion.Sequencer) error {
 
 const (
 	marksFile   = "marks"
+	claimFile   = "lock" // what Java's fence locks, since it cannot lock a directory
 	marksFormat = "bastion fence 2: exclusive %d latest %q of %q "
 )
 
@@ -65,6 +66,8 @@ const (
 type markStore struct {
 	dir  *os.File // locked, since two processes would each lower the other's marks
 	lock string
+	// claim is the locked claimFile, if the directory had no marks.
+	claim *os.File
 }
 
 // makeDurableDir makes a directory and its absent parents, and syncs the name of each. A crash that lost one would lose the marks.
@@ -89,7 +92,7 @@ func openMarks(dir, lock string) (*markStore, marks, error) {
 	if err != nil {
 		return nil, marks{}, err
 	}
-	store := &markStore{f, lock}
+	store := &markStore{dir: f, lock: lock}
 	m, err := store.load()
 	if err != nil {
 		return nil, marks{}, errors.Join(err, store.close())
@@ -125,6 +128,12 @@ func (s *markStore) load() (m marks, err error) {
 	if err := lockFile(s.dir); err != nil {
 		return m, fmt.Errorf("fence: cannot lock %s (%w); is another guard using it?", s.dir.Name(), err)
 	}
+	// Once there are marks, their format keeps each language out of the other's directory.
+	if _, err := os.Stat(s.path()); errors.Is(err, fs.ErrNotExist) {
+		if err := s.excludeJava(); err != nil {
+			return m, fmt.Errorf("fence: cannot lock %s (%w); is a fence in Java using it?", s.dir.Name(), err)
+		}
+	}
 	text, err := os.ReadFile(s.path())
 	if errors.Is(err, fs.ErrNotExist) {
 		return m, nil
@@ -140,6 +149,13 @@ func (s *markStore) load() (m marks, err error) {
 	}
 	// The last process may have died between its rename and its sync.
 	return m, s.dir.Sync()
+}
+
+func (s *markStore) excludeJava() (err error) {
+	if s.claim, err = os.OpenFile(filepath.Join(s.dir.Name(), claimFile), os.O_WRONLY|os.O_CREATE, 0o600); err != nil {
+		return err
+	}
+	return lockRecords(s.claim)
 }
 
 func (s *markStore) save(m marks) error {
@@ -191,7 +207,12 @@ func overwrite(path, text string) error {
 	return errors.Join(f.Truncate(int64(len(text))), f.Sync(), f.Close())
 }
 
-func (s *markStore) close() error { return errors.Join(unlockFile(s.dir), s.dir.Close()) }
+func (s *markStore) close() (err error) {
+	if s.claim != nil {
+		err = s.claim.Close()
+	}
+	return errors.Join(err, unlockFile(s.dir), s.dir.Close())
+}
 
 func syncPath(path string) error {
 	f, err := os.Open(path)

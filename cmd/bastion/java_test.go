@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/election"
+	"github.com/tallowmere/bastion/fence"
 	"github.com/tallowmere/bastion/group"
 	"github.com/tallowmere/bastion/internal/net/trust"
 	"github.com/tallowmere/bastion/internal/ops/devcell"
@@ -58,6 +60,7 @@ func TestJava(t *testing.T) {
 	java := buildJava(t)
 	for name, test := range map[string]func(*testing.T, classPath){
 		"rules":         testJavaRules,
+		"fence":         testJavaFenceAndGoGuardShareNoDirectory,
 		"tour":          testJavaTour,
 		"calls":         testJavaCalls,
 		"frozen leader": testFrozenJavaLeader,
@@ -83,6 +86,22 @@ func testJavaRules(t *testing.T, java classPath) {
 		args = append(args, s.Text())
 	}
 	java.start(t, nil, "io.github.tallowmere.bastion.RuleChecks", args...).wantExit(0)
+}
+
+func testJavaFenceAndGoGuardShareNoDirectory(t *testing.T, java classPath) {
+	const program = "io.github.tallowmere.bastion.OpenFence"
+	javas, gos := t.TempDir(), t.TempDir()
+	java.start(t, nil, program, javas).stdout.await(t, "opened")
+	guard := must(fence.Durable("/l", gos, nil))
+	defer guard.Close()
+	// Each is tried again with no marks, as it is for a moment while it opens.
+	for range 2 {
+		if _, err := fence.Durable("/l", javas, nil); err == nil {
+			t.Fatal("Go's guard took the directory of Java's fence")
+		}
+		java.start(t, nil, program, gos).wantExit(1)
+		expect.Is(t, errors.Join(os.RemoveAll(filepath.Join(javas, "marks")), os.RemoveAll(filepath.Join(gos, "marks"))), nil)
+	}
 }
 
 func testJavaTour(t *testing.T, java classPath) {

@@ -23,7 +23,7 @@ from ._core.endpoints import Untrusted
 from ._steps import Steps, when_ready
 
 _FILES = ("ca.crt", "tls.crt", "tls.key", "revoked")
-_CERTIFICATE = re.compile("^-----BEGIN CERTIFICATE-----.*?-----END CERTIFICATE-----", re.DOTALL | re.MULTILINE)
+_CERTIFICATE = re.compile(r"^-----BEGIN CERTIFICATE-----[A-Za-z0-9+/=\s]*^-----END CERTIFICATE-----(?=[ \t]*$)", re.MULTILINE)
 _IDENTITY = re.compile(r"([\w-]+(?:\.[\w-]+)*)/(client|admin|proxy|replica)/(\w[\w.@-]{0,63})", re.ASCII)
 _NUMBER = re.compile("[0-9]+")
 REVIEW_INTERVAL = 1.0  # seconds

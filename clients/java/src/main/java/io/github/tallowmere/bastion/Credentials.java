@@ -106,8 +106,10 @@ record Credentials(String authorities, String certificate, String key, String re
     return signature.verify(signed);
   }
 
-  private static List<byte[]> pem(String text, String label) {
-    var blocks = Pattern.compile("-----BEGIN " + label + "-----([^-]*)-----END").matcher(text);
+  /** Reads as a server does: a block counts only if its markers have whole lines, and all between them is base64. */
+  static List<byte[]> pem(String text, String label) {
+    String marker = "^-----%s " + label + "-----[ \\t]*$";
+    var blocks = Pattern.compile(marker.formatted("BEGIN") + "([A-Za-z0-9+/=\\s]*)" + marker.formatted("END"), Pattern.MULTILINE).matcher(text);
     return blocks.results().map(block -> Base64.getMimeDecoder().decode(block.group(1))).toList();
   }
 

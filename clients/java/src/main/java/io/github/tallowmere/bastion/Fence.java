@@ -57,6 +57,9 @@ public final class Fence implements Closeable {
    * what it is shown, so one forged high number shuts the real holders out.
    */
   public static Fence durable(String lock, Path dir, Client cell) throws IOException {
+    if (!lock.startsWith("/")) {
+      throw new BastionException(Kind.INVALID, "the lock's path \"" + lock + "\" must begin with a slash");
+    }
     var disk = MarkStore.open(dir, lock);
     try {
       return new Fence(lock, cell, disk, disk.load());

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.HexFormat;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -57,7 +58,7 @@ final class MarkStore {
   Marks load() throws IOException {
     var file = dir.resolve("marks");
     if (Files.notExists(file)) {
-      return Marks.NONE;
+      return begin();
     }
     String text = new String(Files.readAllBytes(file), UTF_8);
     try {
@@ -71,6 +72,14 @@ final class MarkStore {
       // It gets the same advice.
     }
     throw new IOException(file + " is damaged, or not of the lock " + lock + "; delete it only once every former holder has stopped");
+  }
+
+  /** Writes marks that outrank no grant. A guard in Go takes no directory that has marks in another format. */
+  private Marks begin() throws IOException {
+    String grant = lock + ":exclusive:0:" + "0".repeat(16);
+    var marks = new Marks(Sequencer.parse(grant + HexFormat.of().toHexDigits((int) Sequencer.checksum(grant))), 0);
+    save(marks);
+    return marks;
   }
 
   private static String encode(Marks marks) {

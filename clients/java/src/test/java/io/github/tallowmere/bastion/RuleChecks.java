@@ -64,6 +64,14 @@ final class RuleChecks {
     throwsA(GeneralSecurityException.class, () -> Revoked.serials("the laptop"));
   }
 
+  void testPemThatIsCommentedOutIsNotRead() {
+    String block = "-----BEGIN CERTIFICATE-----\nAAAA\n-----END CERTIFICATE-----\n";
+    for (String text : List.of(block.replaceAll("(?m)^", "# "), "#" + block, " " + block, block.replace("AAAA", "#AAAA"), block.replace("-----END", "#-----END"))) {
+      equal(text + Credentials.pem(text + block, "CERTIFICATE").size(), text + 1);
+    }
+    equal(Credentials.pem("subject=x\r\n" + block.replace("\n", " \r\n"), "CERTIFICATE").size(), 1);
+  }
+
   // Earlier releases do not say which cell answers, and a restored cell takes calls that name its original.
   void testServerThatDoesNotNameItsCellIsRefused() throws Exception {
     var server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
