@@ -470,6 +470,18 @@ class Cache(SessionTest):
         self.assertEqual(self.packed(3, 2, 3, changes=b"\0\1c").known, 2)
         self.assertEqual((self.names(), self.cached("/d/")), ("adf", 3))
 
+    def test_reads_of_a_busy_listing_share_one_that_is_sent_after_they_began(self):
+        for _ in range(50):
+            self.read("/d/")
+        self.packed(1, 0, 1, page="a", cacheable=False)
+        self.assertResults(1)
+        self.read("/d/")  # too late for the second
+        self.packed(2, 1, 2, changes=b"\1\1b", cacheable=False)
+        self.assertResults(1, *[2] * 49)
+        self.assertEqual(self.names(), "ab")
+        self.packed(3, 2, 3, changes=b"\1\1c", cacheable=False)
+        self.assertEqual((self.names(), self.requests(), self.cached("/d/")), ("abc", [], None))
+
     def test_changes_that_do_not_fit_have_the_listing_read_afresh(self):
         self.read("/d/")
         self.packed(1, 0, 2, page="ab")

@@ -1,7 +1,8 @@
 """Reads and watches: the calls that fill the cache.
 
 Reads. Those of one name wait for the first. Its answer may be from before they began, so they
-can have it only as a cache hit, and otherwise ask for themselves.
+can have it only as a cache hit, and otherwise ask for themselves. Those of a listing ask together,
+since each answer costs this thread time in proportion to the whole directory, and renewals wait meanwhile.
 
 Watches. The cell keeps nothing for a watch but interest. At every moment a watched entry is valid,
 so that the cell must invalidate it before a change; or it has a read under way, its poll; or it waits
@@ -135,6 +136,10 @@ class Reader:
             return self._join(entry, self._queue_revalidation(entry), stat_only, done)
         if entry.shared_read:
             return self._join(entry, entry.waiters, stat_only, done)
+        return self._share_read(entry, stat_only, done)
+
+    def _share_read(self, entry: Entry, stat_only: bool, done: OnAnswer) -> Call:
+        """Send the read for which later ones of that name will wait."""
 
         def shared_done(result: Answer | errors.Error) -> None:
             waiters, entry.waiters, entry.shared_read = entry.waiters, [], None
@@ -208,16 +213,37 @@ class Reader:
 
     def _resume(self, entry: Entry, reads: list[Call]) -> None:
         """Go on with reads that waited for another call."""
+        unanswered = []
         for call in reads:
             if call.phase is not Phase.JOINED:
                 continue  # cancelled, or answered
             if (answer := self._current(self._leases.now, entry, _read_of(call).stat_only)) is not None and not answer.partial:
                 self._finish_from_cache(call, answer)
             else:
-                if call.progress and entry.answer and entry.answer.children:  # which the other call may have read meanwhile
-                    _read_of(call).known, call.progress.children = entry.answer.version, entry.answer.children
-                call.generation = self._cache.generation(entry)
-                self._calls.submit(call)
+                unanswered.append(call)
+        if len(unanswered) < 2 or not _is_listing(entry.name):
+            self._send_each(entry, unanswered)
+        elif entry.shared_read:
+            entry.waiters += unanswered
+        else:
+            self._share_read(entry, False, lambda result: self._answer_all(entry, unanswered, result))
+
+    def _answer_all(self, entry: Entry, reads: list[Call], result: Answer | errors.Error) -> None:
+        """Give some reads the result of one that was sent after they had all begun (P4)."""
+        if isinstance(result, errors.Error):
+            self._send_each(entry, reads)
+            return
+        for call in reads:
+            self._finish_from_cache(call, result)
+
+    def _send_each(self, entry: Entry, reads: list[Call]) -> None:
+        for call in reads:
+            if call.phase is not Phase.JOINED:
+                continue
+            if call.progress and entry.answer and entry.answer.children:  # which the other call may have read meanwhile
+                _read_of(call).known, call.progress.children = entry.answer.version, entry.answer.children
+            call.generation = self._cache.generation(entry)
+            self._calls.submit(call)
 
     # Watches.
 
