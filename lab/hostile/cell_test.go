@@ -44,6 +44,7 @@ func TestMain(m *testing.M) {
 		runAttacker(orders)
 		return
 	}
+	os.Setenv("BASTION_ALLOW_NO_JOURNAL", "true") // the temporary directory may be on any file system
 	m.Run()
 }
 
