@@ -74,7 +74,6 @@ class FakeCell:
         self.listener = Listener(self.take)
 
     def take(self, sock):
-        self.sock = sock
         threading.Thread(target=self.serve, args=[sock], daemon=True).start()
 
     def serve(self, sock):
@@ -82,7 +81,10 @@ class FakeCell:
             return codec.decode(kind, read_exactly(sock, _size(read_exactly(sock, 4))))
 
         try:
-            self.hellos.put(receive(m.Hello))
+            hello = receive(m.Hello)
+            if hello.session or not hello.cell_id or not self.requests:  # otherwise it only looks out for a restoration
+                self.sock = sock
+                self.hellos.put(hello)
             sock.sendall(_framed(m.Welcome(cell="fake", cell_id=5)))
             while frame := receive(m.ClientFrame):
                 if frame.keep_alive:
