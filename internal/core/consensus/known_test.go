@@ -26,3 +26,22 @@ func TestKnownIssueGrowthThatLosesTwoOldDisksBeforeItIsDurableNeedsASalvage(t *t
 	c.start(c.replicas...)
 	knownbug.Expect(t, c.checkServes)
 }
+
+// Beside an empty disk, which may be a former member's, it takes one more than a majority of voters. The damaged one does not count.
+func TestKnownIssuePowerCutWithADamagedAndAnEmptyDiskNeedsAVouch(t *testing.T) {
+	cutPower := func(isDamaged bool) *cell {
+		c, _, rest := servingCell(t, 5, leavingEmptyDisks)
+		c.cutPower(c.replicas...)
+		rest[0].restartWith(image{})
+		if isDamaged {
+			disk := disksOf(rest[1])[0]
+			disk.log.Entries, disk.log.Damaged = nil, true
+			rest[1].restartWith(disk)
+		}
+		return c
+	}
+	if err := cutPower(false).checkServes(); err != nil {
+		t.Fatal("with only the empty disk: ", err)
+	}
+	knownbug.Expect(t, cutPower(true).checkServes)
+}

@@ -2,11 +2,13 @@ package master_test
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 func TestFloodOverTheRateStaysOutOfTheLog(t *testing.T) {
@@ -73,4 +75,22 @@ func TestNothingIsLoggedForAConnectionWithNoSession(t *testing.T) {
 			t.Errorf("%s went into the log", what)
 		}
 	}
+}
+
+// A ZooKeeper client's pongs wait behind its write, so it hangs up if that is sent again for a third of its timeout.
+func TestKnownIssueWritesFarOverAQuotaAreNeitherMadeNorRefused(t *testing.T) {
+	c := newCell(t)
+	c.script("open root\nas alice a\nroot acl / write=*\nroot quota alice writes=100")
+	const fleet, timeout = 1000, 8 * time.Second
+	unanswered := fleet
+	for range fleet {
+		c.client("a").session.Change(c.now, &pb.Txn{Ops: []*pb.Op{{Kind: pb.Op_WRITE, Path: "/f"}}}, func(*pb.Reply, error) { unanswered-- })
+	}
+	c.advance(timeout / 3)
+	knownbug.Expect(t, func() error {
+		if unanswered > 0 {
+			return fmt.Errorf("after %v, %d of %d writes have only been told to try again", timeout/3, unanswered, fleet)
+		}
+		return nil
+	})
 }

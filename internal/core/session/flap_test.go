@@ -1,6 +1,7 @@
 package session
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -27,5 +28,26 @@ func TestKnownIssueIdleClientIsSlowToLeaveAProxyThatFlappedAndThenVanished(t *te
 			return fmt.Errorf("it searched after %v, and left after %v", searched, left)
 		}
 		return nil
+	})
+}
+
+// Each frame that gets through starts the wait for a busy proxy again, though the call is still unanswered.
+func TestKnownIssueCallerStaysWithAProxyWhoseLinkFlaps(t *testing.T) {
+	const flapEvery = 1900 * time.Millisecond
+	s, began := opened(pb.DefaultSessionLease, pb.DefaultCacheLease)
+	s.Receive(began, &pb.ServerFrame{Busy: true})
+	s.Read(began, "/f", false, func(*Answer, error) {})
+	knownbug.Expect(t, func() error {
+		for elapsed := time.Duration(0); elapsed < 5*time.Second; elapsed += 10 * time.Millisecond {
+			now := began.Add(elapsed)
+			if s.Tick(now) || s.TakeSearch() != NoSearch {
+				return nil
+			}
+			s.Flush(func(*pb.ClientFrame, bool) {})
+			if elapsed > 0 && elapsed%flapEvery == 0 {
+				s.Receive(now, &pb.ServerFrame{Pong: true, Busy: true})
+			}
+		}
+		return errors.New("its call has waited for 5 s, and it has looked for no other server")
 	})
 }
