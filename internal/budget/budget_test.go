@@ -92,3 +92,14 @@ func TestConnectionsFitASmallProxy(t *testing.T) {
 func TestKnownIssueUntrimmedConnectionsDoNotFitASmallProxy(t *testing.T) {
 	knownbug.Expect(t, func() error { return checkConnections(4*gib, untrimmedConnectionBytes) })
 }
+
+// Sessions have a quarter of the memory, and for some seconds a load takes up to three times what they weigh.
+func TestKnownIssueLoadOfASnapshotDoesNotFitAFullReplica(t *testing.T) {
+	const memory, sessions = 4 * gib, gib
+	knownbug.Expect(t, func() error {
+		if sum := Replica(memory).forReplica() + 2*sessions; sum > memory {
+			return fmt.Errorf("a replica with %d MiB can be made to hold %d", memory/mib, sum/mib)
+		}
+		return nil
+	})
+}

@@ -11,29 +11,30 @@ import (
 	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
-// refillBesideWrites empties one follower of five, and gives it a link of so many bytes a second and a state of 100 logs to take.
-func refillBesideWrites(t *testing.T, link float64) (c *cell, master, follower *replica) {
-	c = newCell(t, 1, 5)
-	for _, r := range c.replicas {
-		r.cfg.LogBytes = smallLog
-	}
-	c.start(c.replicas...)
-	master = c.settle()
-	follower = c.except(master)[0]
-	c.padding, c.snapshotBytes = smallLog/8, 4*smallLog
-	c.streamTime = time.Duration(float64(c.snapshotBytes) / link * float64(time.Second))
-	master.node.SetStateSize(c.snapshotBytes)
+// refill has a follower need a snapshot of so many bytes, over a link of so many a second.
+func (c *cell) refill(master, follower *replica, stateBytes, link int) {
+	c.snapshotBytes = stateBytes
+	c.streamTime = time.Duration(stateBytes) * time.Second / time.Duration(link)
+	master.node.SetStateSize(stateBytes)
 	follower.kill()
-	c.write(master, 200)
+	for master.node.log.tail.base <= follower.disk.store.at.Index+10 {
+		c.write(master, 1)
+	}
 	follower.start()
 	c.await("the stream begins", func() bool { return master.node.streams[follower.name] })
-	return c, master, follower
 }
 
 func TestKnownIssueSlowFollowerSlowsTheWritesOfACellThatCanSpareIt(t *testing.T) {
 	t.Parallel()
 	const link, load = smallLog / 8, smallLog * 5 / 4 // bytes a second
-	c, master, _ := refillBesideWrites(t, link)
+	c := newCell(t, 1, 5)
+	for _, r := range c.replicas {
+		r.cfg.LogBytes = smallLog
+	}
+	c.start(c.replicas...)
+	master := c.settle()
+	c.padding = load / 10
+	c.refill(master, c.except(master)[0], 4*smallLog, link)
 	knownbug.Expect(t, func() error {
 		for end := c.now + c.streamTime; c.now < end; c.run(100 * time.Millisecond) {
 			c.write(master, 1)
@@ -46,18 +47,32 @@ func TestKnownIssueSlowFollowerSlowsTheWritesOfACellThatCanSpareIt(t *testing.T)
 }
 
 // The link carries half as much again as is written, so it would keep a follower current that had once caught up.
+// But more is written during each snapshot than a small disk keeps of the log.
 func TestKnownIssueFollowerOnASlowLinkTakesSnapshotsForEver(t *testing.T) {
 	t.Parallel()
-	const link, writeEvery = smallLog / 40, 7500 * time.Millisecond
-	c, master, follower := refillBesideWrites(t, link)
-	knownbug.Expect(t, func() error {
-		for c.installs < 3 {
-			c.write(master, 1)
-			if c.within(writeEvery, func() bool { return follower.store.at.Index >= master.node.log.tail.base }) {
-				return nil
+	const load = 2 << 20 // bytes a second
+	catchesUp := func(link int) bool {
+		c, master, rest := servingCell(t, 3)
+		for _, r := range c.replicas {
+			r.node.LimitLog(minDiskBytes)
+		}
+		c.padding = load / 10
+		c.refill(master, rest[0], 2*minDiskBytes, link)
+		for ; c.installs < 3; c.run(100 * time.Millisecond) {
+			if c.write(master, 1); rest[0].store.at.Index >= master.node.log.tail.base {
+				return true
 			}
 		}
-		return errors.New("it has installed three snapshots, and needs another")
+		return false
+	}
+	if !catchesUp(10 * load) {
+		t.Fatal("it did not catch up even on a wide link")
+	}
+	knownbug.Expect(t, func() error {
+		if !catchesUp(load * 3 / 2) {
+			return errors.New("it has installed three snapshots, and needs another")
+		}
+		return nil
 	})
 }
 

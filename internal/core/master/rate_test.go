@@ -94,3 +94,20 @@ func TestKnownIssueWritesFarOverAQuotaAreNeitherMadeNorRefused(t *testing.T) {
 		return nil
 	})
 }
+
+func TestKnownIssueRefusedWritesCountAmongTheBusiestChanges(t *testing.T) {
+	const quota = 10
+	c := newCell(t)
+	c.script(fmt.Sprint("open root\nas alice a\nroot acl / write=*\nroot quota alice writes=", quota))
+	c.script("repeat 500 a write /f x; advance 20ms")
+	top := c.question(administrator, &pb.Question{Busiest: true}).Diagnostics.Busiest.PrincipalsChanging
+	if len(top) == 0 || top[0].Name != "alice" {
+		t.Fatalf("the busiest writers are %v", top)
+	}
+	knownbug.Expect(t, func() error {
+		if rate := top[0].PerSecond; rate > 2*quota {
+			return fmt.Errorf("a principal that makes %d changes a second is shown with %.0f", quota, rate)
+		}
+		return nil
+	})
+}

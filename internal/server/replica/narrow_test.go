@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallowmere/bastion/internal/server/storage"
 	"github.com/tallowmere/bastion/internal/test/expect"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 var errQueueOverflowed = errors.New("the snapshot overflowed the link's queue, which the master's heartbeats share")
@@ -105,5 +106,25 @@ func (l *narrowLink) wantToCarry(t *testing.T, files int, times float64) {
 		if took := time.Since(began).Seconds(); !errors.Is(err, errStopped) || took > least*times {
 			t.Errorf("at %d bytes a second, sending gives %v after %.1f s, and the link needs %.1f", l.bytesPerSecond, err, took, least)
 		}
+	})
+}
+
+// Others' messages have backed up behind the snapshot for a moment, so its probe takes the queue to be theirs.
+func TestKnownIssueOneLateProbeLetsASnapshotFillANarrowLinksQueue(t *testing.T) {
+	view := viewOfFiles(t, 60)
+	synctest.Test(t, func(t *testing.T) {
+		r := &Replica{ctx: t.Context(), inputs: newInputQueue(nil)}
+		close(r.inputs.ended)
+		link := &narrowLink{bytesPerSecond: 1_500_000 / 8, queue: time.Second, emptyAt: time.Now().Add(crowdedDelay)}
+		link.greeting = append([]byte{snapshotAccepted}, make([]byte, 8)...)
+		err := r.sendInSegments(t.Context(), link, view, func() (io.ReadWriteCloser, error) { return nil, errQueueOverflowed })
+		knownbug.Expect(t, func() error {
+			if errors.Is(err, errQueueOverflowed) {
+				return err
+			} else if !errors.Is(err, errStopped) {
+				t.Fatal(err)
+			}
+			return nil
+		})
 	})
 }
