@@ -15,6 +15,7 @@ import bastion
 from bastion import _clock, election
 from bastion._core.protocol import SECOND
 
+from . import knownbug
 from .cell import PATIENCE, Cell, eventually, needs_cell
 
 
@@ -428,6 +429,18 @@ class ToozTest(ToozCase):
         with driver.get_lock(name):
             self.assertFalse(driver.get_lock(name.encode()).acquire(blocking=False))
         self.assertRaisesRegex(tooz.ToozError, "takes 258 bytes", driver.get_lock, "\u6771" * 86)
+
+    def test_known_issue_a_group_with_many_slashes_is_refused(self) -> None:
+        import tooz
+
+        driver, refusal = self.start(b"a"), None
+        try:
+            driver.create_group(b"/volume" * 30).get()
+        except tooz.ToozError as error:
+            self.assertIn("takes 270 bytes", str(error))
+            refusal = error
+        with knownbug.expect(self):
+            self.assertIsNone(refusal)
 
     def test_a_lock_has_the_path_that_earlier_releases_give_it(self):
         with self.start(b"a").get_lock("z\u00fcrich: a") as lock:
