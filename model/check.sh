@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Checks the models: lease.pml, session.pml, extension.pml, timekeepers.pml, job.pml, cache.pml, wide.pml, notice.pml, stages.pml, shards.pml, rights.pml and zookeeper.pml with Spin, and identity/ and effects/ with their own checkers.
+# Checks the models: lease.pml, session.pml, extension.pml, timekeepers.pml, dates.pml, job.pml, cache.pml, wide.pml, notice.pml, stages.pml, shards.pml, rights.pml and zookeeper.pml with Spin, and identity/ and effects/ with their own checkers.
 #
 #   check.sh                 the quick, reach and broken runs of runs.txt
 #   check.sh TIER            the runs of one tier, such as deep
@@ -45,6 +45,7 @@ check_timekeepers() { check_with_spin "$@"; }
 check_notice() { check_with_spin "$@"; }
 check_rights() { check_with_spin "$@"; }
 check_job() { check_with_spin "$@"; }
+check_dates() { check_with_spin "$@"; }
 check_shards() { check_with_spin "$@"; }
 check_zookeeper() { check_with_spin "$@"; }
 # Breadth first, because its states are all within a few dozen steps, but a depth-first search goes millions deep.

@@ -66,7 +66,7 @@ func (ld *leader) stamp(now clock.Instant, joining []uint64, shrinking bool) (pr
 	if ld.log.commit >= s.index { // mutant:history-stamp
 		s.confirmed = s.reading
 	}
-	reading := ld.log.calendar.now().UnixNano()
+	reading := ld.peers.readForStamp(now).UnixNano()
 	entry := &pb.PeerStamp{
 		UnixNanos:    s.confirmed,
 		ElapsedNanos: int64(min(now.Sub(s.lastAt), ld.cfg.scaled(maxStampElapsed))) * ld.cfg.CalendarSpeed,

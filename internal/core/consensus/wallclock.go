@@ -28,6 +28,7 @@ const (
 // A skew is how far another replica's wall clock was ahead of ours.
 type skew struct {
 	ahead  time.Duration
+	told   time.Time     // what that clock showed
 	readAt clock.Instant // zero if it never was
 }
 
@@ -38,31 +39,64 @@ func (h *peerHealth) compareWallClocks(now clock.Instant, pong *pb.PeerMessage, 
 	if p == nil || pong.UnixSeconds == nil || !isPrompt {
 		return
 	}
-	p.skew = skew{ahead: time.Unix(*pong.UnixSeconds, 0).Sub(own), readAt: now}
-	calendar, lastCommit := &h.log.calendar, h.log.electorate.lastCommit()
-	correction, isTied := h.commonSkew(now)
-	isBorneOut := own.Add(correction).Sub(lastCommit).Abs() < own.Sub(lastCommit).Abs()
-	isBelieved := isBorneOut || h.self.leading
-	if isTied {
-		// Once broken, a tie stays so through an election, and through a stamp that was read before the correction.
-		wasBroken := (correction - calendar.correction).Abs() < maxSkew
-		isBelieved = isBorneOut && hasMaster || wasBroken
+	told := time.Unix(*pong.UnixSeconds, 0)
+	p.skew = skew{ahead: told.Sub(own), told: told, readAt: now}
+	var skews []time.Duration
+	for _, s := range h.votersSkews(now) {
+		skews = append(skews, s.ahead)
 	}
-	if !isBelieved {
-		correction = 0
-	}
-	calendar.correction = correction
+	h.log.calendar.correction = h.correction(own, skews, hasMaster)
 }
 
-// commonSkew returns the median of the voters' skews, ours included, or zero if that is within maxSkew.
-// It reports a tie if just half of them are beyond that, and then returns the nearest of those.
-func (h *peerHealth) commonSkew(now clock.Instant) (median time.Duration, isTied bool) {
-	skews := []time.Duration{0}
+// readForStamp returns the time of day for a master's stamp. The calendar would not do: after a step of
+// our clock it is wrong until the next pongs. So this compares the very reading with what the last pongs told.
+//
+// Only stamps go by that. If the machine has been frozen, those pongs are older than they seem, which makes
+// a stamp too early, and so is safe. To judge a log's age by them would not be.
+func (h *peerHealth) readForStamp(now clock.Instant) time.Time {
+	own := h.cfg.TimeOfDay()
+	var skews []time.Duration
+	for _, s := range h.votersSkews(now) {
+		since := clock.LessDrift(now.Sub(s.readAt)) * time.Duration(h.cfg.CalendarSpeed)
+		skews = append(skews, s.told.Add(since).Sub(own))
+	}
+	if len(skews) == 0 {
+		return own.Add(h.log.calendar.correction)
+	}
+	return own.Add(h.correction(own, skews, true))
+}
+
+// votersSkews returns those of the other voters that have lately answered.
+func (h *peerHealth) votersSkews(now clock.Instant) (skews []skew) {
 	for name, p := range h.paths {
 		if h.log.position.members.isVoter(name) && p.skew.readAt != 0 && now.Sub(p.skew.readAt) < absentAfter {
-			skews = append(skews, p.skew.ahead)
+			skews = append(skews, p.skew)
 		}
 	}
+	return skews
+}
+
+// correction returns what to add to a reading of our clock, given how far the other voters' are ahead of it.
+func (h *peerHealth) correction(own time.Time, skews []time.Duration, hasMaster bool) time.Duration {
+	lastCommit := h.log.electorate.lastCommit()
+	correction, isTied := commonSkew(skews)
+	isBelieved := own.Add(correction).Sub(lastCommit).Abs() < own.Sub(lastCommit).Abs()
+	switch {
+	case !isTied:
+		isBelieved = isBelieved || h.self.leading
+	case !hasMaster: // a tie that the log has broken stays so through an election
+		isBelieved = (correction - h.log.calendar.correction).Abs() < maxSkew
+	}
+	if !isBelieved {
+		return 0
+	}
+	return correction
+}
+
+// commonSkew returns the median of the other voters' skews and ours, or zero if that is within maxSkew.
+// It reports a tie if just half of them are beyond that, and then returns the nearest of those.
+func commonSkew(others []time.Duration) (median time.Duration, isTied bool) {
+	skews := append([]time.Duration{0}, others...)
 	slices.Sort(skews)
 	lower, upper := skews[(len(skews)-1)/2], skews[len(skews)/2]
 	switch {

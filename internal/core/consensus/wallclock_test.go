@@ -89,3 +89,74 @@ func TestLogBreaksATieOfWallClocks(t *testing.T) {
 		}
 	}
 }
+
+// misdated returns a running replica whose log, or whose idea of the time though its clock is right, is days wrong.
+func (c *cell) misdated(rs ...*replica) string {
+	for _, r := range rs {
+		truth := r.timeOfDay().Add(-r.wallError)
+		if off := r.node.log.electorate.lastCommit().Sub(truth); off.Abs() > day {
+			return fmt.Sprintf("%s's log is dated %v from now", r.name, off)
+		}
+		if r.wallError == 0 && r.node.log.calendar.now().Sub(truth).Abs() > day && !r.node.self.leading {
+			return r.name + " has given up its right clock"
+		}
+	}
+	return ""
+}
+
+// The steps come at different points between two pings. The last is read for a regular stamp.
+func TestStepsOfAMastersClockNeverMisdateTheLog(t *testing.T) {
+	for _, step := range []time.Duration{9 * day, -9 * day, 4 * day} {
+		for _, isOneDown := range []bool{false, true} {
+			t.Run(fmt.Sprint(step, isOneDown), func(t *testing.T) {
+				c, master, rest := servingCell(t, 3)
+				if isOneDown {
+					rest[1].crash()
+					rest = rest[:1]
+				}
+				c.run(2 * absentAfter)
+				watch := func(d time.Duration) {
+					t.Helper()
+					if c.within(d, func() bool { return c.misdated(rest...) != "" }) {
+						t.Fatal(c.misdated(rest...))
+					}
+				}
+				for _, wallError := range []time.Duration{step, 0, step, 0} {
+					master.wallError = wallError
+					watch(time.Second + pingEvery/3)
+				}
+				watch(master.node.leader.stamps.dueAt.Sub(master.clock()) - time.Millisecond)
+				master.wallError = step
+				watch(stampEvery + time.Second)
+			})
+		}
+	}
+}
+
+// A master of an earlier release may stamp what its clock showed just after a step.
+func TestFollowerGoesBackToItsOwnClockOnceAWrongStampIsReplaced(t *testing.T) {
+	c, master, rest := servingCell(t, 3)
+	rest[1].crash()
+	c.run(2 * absentAfter)
+	master.wallError = -9 * day
+	c.run(2 * pingEvery)
+	follower := rest[0].node.log
+	date := follower.electorate.history.stamp
+	follower.electorate.history.stamp = master.timeOfDay().UnixNano()
+	c.await("the follower goes by the master", func() bool { return follower.calendar.correction != 0 })
+	follower.electorate.history.stamp = date
+	c.await("it goes by its own clock", func() bool { return follower.calendar.correction == 0 })
+}
+
+// Every machine is frozen for days, and no monotonic clock shows it. The last pongs must not keep the logs young.
+func TestLogsExpireAtOnceWhenAllClocksStepTogether(t *testing.T) {
+	c, master, rest := servingCell(t, 3)
+	c.run(time.Second)
+	c.timeOff = 9 * day
+	for _, r := range c.replicas {
+		if !r.node.log.electorate.hasExpired() {
+			t.Errorf("%s's log has not expired", r.name)
+		}
+	}
+	c.await("the log is dated again", func() bool { return c.misdated(master, rest[0], rest[1]) == "" })
+}
