@@ -47,6 +47,7 @@ type AdminRequest struct {
 	ReleaseRoll   uint64 `protobuf:"fixed64,52,opt,name=release_roll,json=releaseRoll,proto3" json:"release_roll,omitempty"`       // ends that claim sooner
 	Backup        uint64 `protobuf:"varint,6,opt,name=backup,proto3" json:"backup,omitempty"`                                      // a snapshot that reaches this index follows the reply
 	BackupSaved   bool   `protobuf:"varint,70,opt,name=backup_saved,json=backupSaved,proto3" json:"backup_saved,omitempty"`        // the caller has verified and saved the one that this replica sent
+	BackupFailed  uint64 `protobuf:"fixed64,71,opt,name=backup_failed,json=backupFailed,proto3" json:"backup_failed,omitempty"`    // a backup's id; the answer's cause says why this replica cut it short
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -214,6 +215,13 @@ func (x *AdminRequest) GetBackupSaved() bool {
 	return false
 }
 
+func (x *AdminRequest) GetBackupFailed() uint64 {
+	if x != nil {
+		return x.BackupFailed
+	}
+	return 0
+}
+
 // RaiseVersion is answered once the cell's version is at least the one given.
 type RaiseVersion struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -273,8 +281,10 @@ type AdminReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Error         *Error                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"` // OVERLOADED: ask again, of whoever is master by then
 	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	Learner       bool                   `protobuf:"varint,3,opt,name=learner,proto3" json:"learner,omitempty"` // the member that was added has no vote yet; with no error, it has caught up
-	Address       string                 `protobuf:"bytes,50,opt,name=address,proto3" json:"address,omitempty"` // the answer to address_of; empty if it has no such member
+	Learner       bool                   `protobuf:"varint,3,opt,name=learner,proto3" json:"learner,omitempty"`                     // the member that was added has no vote yet; with no error, it has caught up
+	Address       string                 `protobuf:"bytes,50,opt,name=address,proto3" json:"address,omitempty"`                     // the answer to address_of; empty if it has no such member
+	BackupId      uint64                 `protobuf:"fixed64,70,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"` // of the backup that follows; zero from a release that cannot say why one failed
+	Cause         string                 `protobuf:"bytes,71,opt,name=cause,proto3" json:"cause,omitempty"`                         // the answer to backup_failed; empty if the replica knows of none
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -337,12 +347,26 @@ func (x *AdminReply) GetAddress() string {
 	return ""
 }
 
+func (x *AdminReply) GetBackupId() uint64 {
+	if x != nil {
+		return x.BackupId
+	}
+	return 0
+}
+
+func (x *AdminReply) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
 var File_admin_proto protoreflect.FileDescriptor
 
 const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"\vadmin.proto\x12\n" +
-	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\x9f\x05\n" +
+	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\xc4\x05\n" +
 	"\fAdminRequest\x12 \n" +
 	"\thand_over\x18\x01 \x01(\tH\x00R\bhandOver\x88\x01\x01\x12%\n" +
 	"\x03add\x18\x02 \x01(\v2\x13.bastion.v1.AddressR\x03add\x12%\n" +
@@ -366,18 +390,21 @@ const file_admin_proto_rawDesc = "" +
 	"claim_roll\x183 \x01(\x06R\tclaimRoll\x12!\n" +
 	"\frelease_roll\x184 \x01(\x06R\vreleaseRoll\x12\x16\n" +
 	"\x06backup\x18\x06 \x01(\x04R\x06backup\x12!\n" +
-	"\fbackup_saved\x18F \x01(\bR\vbackupSavedB\f\n" +
+	"\fbackup_saved\x18F \x01(\bR\vbackupSaved\x12#\n" +
+	"\rbackup_failed\x18G \x01(\x06R\fbackupFailedB\f\n" +
 	"\n" +
 	"_hand_over\">\n" +
 	"\fRaiseVersion\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\x04R\x05after\"\x7f\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\"\xb2\x01\n" +
 	"\n" +
 	"AdminReply\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.bastion.v1.ErrorR\x05error\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x18\n" +
 	"\alearner\x18\x03 \x01(\bR\alearner\x12\x18\n" +
-	"\aaddress\x182 \x01(\tR\aaddressB+Z)github.com/tallowmere/bastion/internal/pbb\x06proto3"
+	"\aaddress\x182 \x01(\tR\aaddress\x12\x1b\n" +
+	"\tbackup_id\x18F \x01(\x06R\bbackupId\x12\x14\n" +
+	"\x05cause\x18G \x01(\tR\x05causeB+Z)github.com/tallowmere/bastion/internal/pbb\x06proto3"
 
 var (
 	file_admin_proto_rawDescOnce sync.Once

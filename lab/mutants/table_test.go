@@ -549,7 +549,7 @@ var table = []mutant{
 	{"B2", "the store never rewrites its values", catcher{"storage", "TestOverwritesStayWithinTheStoresShare"},
 		edit("B2-reclaim", "db.reclaimer.rewriting.Store(true)", "if hasOldValues { return madeRoom, nil }")},
 	{"B2", "old values stay if a copy of the store does not fit", catcher{"storage", "TestOldValuesDoNotFillADiskThatHasNoRoomForACopy"},
-		edit("B2-relocate", "if len(chosen) == 0 {", "if len(chosen) >= 0 {")},
+		edit("B2-relocate", "case len(chosen) == 0:", "case len(chosen) >= 0:")},
 	{"B2", "a partial write starts again from the beginning", catcher{"storage", "TestPartialWriteGoesOnFromWhereItStopped"},
 		edit("B2-Write", "f.File.Write(p[written:])", "f.File.Write(p[:len(p)-written])")},
 

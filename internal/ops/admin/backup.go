@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -69,6 +70,7 @@ func (c Cell) backup(ctx, start context.Context, file string, save saveFunc) (Su
 	var source call
 	var cell bastion.Status
 	var from string
+	var begun *pb.AdminReply
 	tried := map[string]bool{}
 	err := c.retry(start, func(status bastion.Status) error {
 		master, at, err := c.open(start, status, status.Master, &pb.AdminRequest{Locate: true})
@@ -80,7 +82,7 @@ func (c Cell) backup(ctx, start context.Context, file string, save saveFunc) (Su
 			}
 			cell = status
 			tried[from] = true
-			source, _, err = c.open(start, status, from, &pb.AdminRequest{Backup: at.Index})
+			source, begun, err = c.open(start, status, from, &pb.AdminRequest{Backup: at.Index})
 		}
 		return err
 	})
@@ -92,8 +94,28 @@ func (c Cell) backup(ctx, start context.Context, file string, save saveFunc) (Su
 	summary, err := receive(save, file, cell.Cell, wire.WithIdleTimeout(source.Conn), c.Progress)
 	if err == nil {
 		c.reportSaved(ctx, cell, from)
+	} else if errors.Is(err, bastion.ErrUnavailable) {
+		err = cmp.Or(c.askWhyCutShort(ctx, cell, from, begun.BackupId), err)
 	}
 	return summary, err
+}
+
+// askWhyCutShort returns a replica's own reason for ending a backup, or nil if it gives none.
+func (c Cell) askWhyCutShort(ctx context.Context, status bastion.Status, replica string, backupID uint64) error {
+	if backupID == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, wire.CallTimeout)
+	defer cancel()
+	nc, reply, err := c.open(ctx, status, replica, &pb.AdminRequest{BackupFailed: backupID})
+	if err != nil {
+		return nil //nolint:nilerr // the stream's own error then stands
+	}
+	_ = nc.Close()
+	if reply.Cause == "" {
+		return nil
+	}
+	return pb.Errorf(pb.Code_UNAVAILABLE, "the backup is not whole, because replica %s cut it short: %s", replica, reply.Cause)
 }
 
 // reportSaved has a replica count its backup. A failure takes nothing from the backup, and at worst raises an alert.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"math/rand/v2"
 	"net"
 	"time"
 
@@ -46,6 +47,10 @@ func (r *Replica) serveAdmin(nc net.Conn, who *pb.Principal) {
 	if request.BackupSaved {
 		r.backupsSent.Add(1)
 		_ = wire.WriteMessage(conn, &pb.AdminReply{}) // it may have gone
+		return
+	}
+	if request.BackupFailed != 0 {
+		_ = wire.WriteMessage(conn, &pb.AdminReply{Cause: r.failedBackups.cause(request.BackupFailed)}) // it may have gone
 		return
 	}
 	reply := &pb.AdminReply{Error: r.awaitsHistory(request)}
@@ -101,11 +106,18 @@ func (r *Replica) sendBackup(conn net.Conn, index uint64) error {
 		return wire.WriteMessage(conn, &pb.AdminReply{Error: pb.Errorf(pb.Code_OVERLOADED, "replica %s gives no backup: %v", r.cfg.Name, distrust)})
 	}
 	defer r.checkStoreSoon() // the operator's command loads the backup, but does not tell us what it finds
-	defer r.streams.add(conn)()
-	if err := wire.WriteMessage(conn, &pb.AdminReply{Index: view.Index}); err != nil {
+	id := rand.Uint64() | 1
+	defer r.streams.add(&canceller{func() {
+		r.failedBackups.add(id, storage.ErrViewTooOld) // first, since the caller asks as soon as the connection ends
+		_ = conn.Close()
+	}})()
+	if err := wire.WriteMessage(conn, &pb.AdminReply{Index: view.Index, BackupId: id}); err != nil {
 		return err
 	}
-	return r.writeSnapshot(conn, view)
+	if err = r.writeSnapshot(conn, view); err != nil {
+		r.failedBackups.add(id, err)
+	}
+	return err
 }
 
 // BackupsSent returns how many of the backups that this process has sent were saved, by their callers' word.

@@ -160,3 +160,6 @@ func (r *Replica) BreakSnapshotAfter(bytes uint64) (transfer, received uint64) {
 	s.segments.replace(nil)
 	return s.transfer, r.SnapshotBytes()
 }
+
+// EndStreams does what a replica does when its disk needs the room that they keep.
+func (r *Replica) EndStreams() { r.streams.end() }

@@ -37,5 +37,6 @@ func isOperator(who *pb.Principal) bool {
 
 // mayAsk reports whether an operator's role allows all that a request has.
 func mayAsk(who *pb.Principal, request *pb.AdminRequest) bool {
-	return who.Role == pb.Principal_ADMIN || proto.Equal(request, &pb.AdminRequest{Locate: request.Locate, Backup: request.Backup, BackupSaved: request.BackupSaved})
+	ofBackups := &pb.AdminRequest{Locate: request.Locate, Backup: request.Backup, BackupSaved: request.BackupSaved, BackupFailed: request.BackupFailed}
+	return who.Role == pb.Principal_ADMIN || proto.Equal(request, ofBackups)
 }

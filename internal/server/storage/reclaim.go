@@ -43,7 +43,8 @@ type Headroom struct {
 	Bytes int64
 	// Full means that it is over, and that only deletions or a larger disk will help.
 	Full bool
-	// Pinned means that it is over, and that Views have been keeping it so for more than a moment.
+	// Pinned means that it is over, and that it would help to close its Views. A Store that is
+	// merely Full is not Pinned: a backup or a snapshot may be the only way out for its cell.
 	Pinned bool
 }
 
@@ -54,6 +55,7 @@ type reclaimer struct {
 	over        atomic.Bool // it is over its share
 	lowOnSpace  atomic.Bool // a copy of the live records may not fit
 	pinnedSince time.Time   // since when Views have kept it over; zero if they do not
+	overhead    int64       // the bytes on disk that are neither in use nor kept by Views, such as spare files
 	evictions   atomic.Int64
 
 	hasManyOldValues atomic.Bool // set by measure: they are over a third of what the blob files hold
@@ -62,6 +64,8 @@ type reclaimer struct {
 	running   atomic.Bool
 	rewriting atomic.Bool // it is at step 2
 	exhausted atomic.Bool // the last began with the Store over its share, could not mend that, and it has been over since
+	// awaitsViews means that the last would have freed some files that saves or writes wait for, but for Views.
+	awaitsViews atomic.Bool
 	// cleanAt is how many bytes had been saved when one last began that found nothing that it could remove.
 	cleanAt   atomic.Int64
 	notBefore time.Time
@@ -69,10 +73,12 @@ type reclaimer struct {
 	last      reclaimRound
 }
 
-// A reclaimRound is the Store's index when a Reclaim began, and its size when that ended.
+// A reclaimRound is the Store's index and live bytes when a Reclaim began, and its size when that ended.
 type reclaimRound struct {
-	index uint64
-	size  int64
+	index     uint64
+	fileBytes int64
+	size      int64
+	result    reclaimResult
 }
 
 // blobPolicy chooses whether the next compaction may copy values.
@@ -149,10 +155,20 @@ func (s *Store) Headroom(space Space, now time.Time) (Headroom, error) {
 	}
 	full := room < 0 && r.exhausted.Load() && r.pinnedSince.IsZero()
 	saved, _ := db.progress()
-	urgent := full && space.Free < space.reserve() && saved.bytes-r.cleanAt.Load() > space.slack()
+	urgent := full && space.isRunningOut(saved.bytes-r.cleanAt.Load())
 	r.blockSaves.Store(room < 0 && !full || urgent)
-	pinned := !r.pinnedSince.IsZero() && now.Sub(r.pinnedSince) >= briefPin || full && db.hasViews()
+	kept := db.bytesKeptByViews(onDisk - used.unfinished - used.current)
+	pinned := !r.pinnedSince.IsZero() && now.Sub(r.pinnedSince) >= briefPin || full && (r.awaitsViews.Load() || kept > space.Free)
 	return Headroom{Bytes: room, Full: full, Pinned: pinned}, nil
+}
+
+// bytesKeptByViews returns how many of the unused bytes on the disk are there for Views. Only Headroom calls it.
+func (db *database) bytesKeptByViews(unused int64) int64 {
+	r := &db.reclaimer
+	if !db.hasViews() || unused < r.overhead {
+		r.overhead = unused
+	}
+	return unused - r.overhead
 }
 
 // Reclaim removes old values if the Store has grown large for its disk, and otherwise returns at
@@ -166,9 +182,10 @@ func (s *Store) Reclaim(ctx context.Context, measure func() Space, fileBytes int
 	r, began := &db.reclaimer, time.Now()
 	if db.usage().current <= measure().reclaimAbove() {
 		r.exhausted.Store(false)
+		r.awaitsViews.Store(false)
 		return nil
 	}
-	if began.Before(r.notBefore) && (!r.blockSaves.Load() || db.hasViews()) {
+	if !db.isReclaimDue(began, measure(), fileBytes) {
 		return nil
 	}
 	r.running.Store(true)
@@ -187,7 +204,10 @@ func (s *Store) Reclaim(ctx context.Context, measure func() Space, fileBytes int
 	if stuck && result != keptByViews {
 		result = foundNothing
 	}
-	r.last = reclaimRound{saved.index, size}
+	r.last = reclaimRound{saved.index, fileBytes, size, result}
+	space := measure()
+	wouldFit := fileBytes+space.slack() <= space.storeBytes()
+	r.awaitsViews.Store(result == keptByViews && (wouldFit || space.isRunningOut(now.bytes-r.cleanAt.Load())))
 	r.exhausted.Store(wasOver && result != madeRoom)
 	if result == foundNothing {
 		r.cleanAt.Store(saved.bytes)
@@ -199,6 +219,20 @@ func (s *Store) Reclaim(ctx context.Context, measure func() Space, fileBytes int
 		return nil
 	}
 	return err
+}
+
+// isReclaimDue reports whether a Store that is large for its disk should try again to remove old values.
+func (db *database) isReclaimDue(now time.Time, space Space, fileBytes int64) bool {
+	r := &db.reclaimer
+	isRested := !now.Before(r.notBefore)
+	if !db.hasViews() {
+		return isRested || r.blockSaves.Load() || r.awaitsViews.Load()
+	}
+	// A compaction leaves Views with the old tables. If it can find nothing new, it would only make them seem to be in the way.
+	saved, _ := db.progress()
+	changed := saved.bytes - r.cleanAt.Load() + max(r.last.fileBytes-fileBytes, 0)
+	isClean := r.last.size > 0 && r.last.result == foundNothing && changed <= space.slack()
+	return isRested && (!isClean || r.blockSaves.Load())
 }
 
 // A reclaimResult says what came of a Reclaim.
@@ -245,10 +279,15 @@ func (db *database) reclaim(ctx context.Context, measure func() Space, fileBytes
 		return madeRoom, nil
 	case !hasOldValues:
 		return foundNothing, nil
+	}
+	chosen, err := db.filesToRelocate(ctx, measure)
+	switch {
+	case len(chosen) == 0: // mutant:B2-relocate
+		return foundNothing, err
 	case db.hasViews():
 		return keptByViews, nil
 	}
-	freed, err := db.relocate(ctx, measure)
+	freed, err := db.relocate(ctx, measure, chosen)
 	switch {
 	case !freed:
 		return foundNothing, err

@@ -28,17 +28,19 @@ type blobFile struct {
 
 func (f blobFile) liveShare() float64 { return float64(f.live) / float64(f.size) }
 
-// relocate frees some blob files, if the disk has room for their live values. It reports whether it did.
-func (db *database) relocate(ctx context.Context, measure func() Space) (freed bool, err error) {
+// filesToRelocate returns some blob files that are worth freeing, and for whose live values the disk has room.
+func (db *database) filesToRelocate(ctx context.Context, measure func() Space) (map[uint64]bool, error) {
 	files, err := db.blobFiles(ctx)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	space := measure()
-	chosen := chooseBlobFiles(files, space.Free/2, space.slack()/2)
-	if len(chosen) == 0 { // mutant:B2-relocate
-		return false, nil
-	}
+	return chooseBlobFiles(files, space.Free/2, space.slack()/2), nil
+}
+
+// relocate frees the chosen blob files, and reports whether it did.
+func (db *database) relocate(ctx context.Context, measure func() Space, chosen map[uint64]bool) (freed bool, err error) {
+	space := measure()
 	for from := []byte{recordPrefix}; from != nil; {
 		// The log, or another program, may take the room meanwhile.
 		if ctx.Err() != nil || measure().Free < space.Free/4 {

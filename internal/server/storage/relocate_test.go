@@ -262,7 +262,7 @@ func TestRelocationChangesNothingWhereverThePowerIsCut(t *testing.T) {
 	}
 	var survivors []*vfs.MemFS
 	disk.cutPowerAtEverySync(func(mem *vfs.MemFS) { survivors = append(survivors, mem) })
-	if !must(s.live.relocate(t.Context(), plentyOfRoom)) {
+	if !must(s.live.relocate(t.Context(), plentyOfRoom, must(s.live.filesToRelocate(t.Context(), plentyOfRoom)))) {
 		t.Error("it found nothing to move")
 	}
 	check(errors.Join(s.Close(), d.Close()))

@@ -39,6 +39,9 @@ func (s Space) slack() int64 { return s.Capacity / 32 }
 // may need some, and the Store needs the rest to remove them.
 func (s Space) reserve() int64 { return s.Capacity / 4 }
 
+// isRunningOut reports whether the reserve is in use, and so many bytes of saves may have left old values that are worth removing.
+func (s Space) isRunningOut(saved int64) bool { return s.Free < s.reserve() && saved > s.slack() }
+
 // unlimited stands for a disk whose size cannot be known.
 const unlimited = math.MaxInt64 / 4
 
