@@ -365,6 +365,29 @@ func TestAnImportWhoseFilesGrowAndShrinkDoesNotStopHalfwayAtItsQuota(t *testing.
 	}
 }
 
+// A cell that is nearly full has room for the result, but for no more.
+func TestAnImportWithNoQuotaShrinksFilesBeforeItGrowsOthers(t *testing.T) {
+	s := newSite(t)
+	contents := strings.Repeat("x", bastion.MaxFileSize)
+	for i := range 6 {
+		s.do(write(fmt.Sprint("/from/a/", i), contents), write(fmt.Sprint("/from/z/", i), ""))
+		s.do(write(fmt.Sprint("/team/a/", i), ""), write(fmt.Sprint("/team/z/", i), contents))
+	}
+	refusal, failure := s.stepThrough(s.admin, s.export("/from"), "/team", Options{Overwrite: true}, func() bool {
+		bytes := 0
+		for _, f := range must(s.admin.ReadTree(s.ctx, "/team", bastion.WithoutContents())).All() {
+			bytes += f.Size
+		}
+		if bytes > 6*bastion.MaxFileSize {
+			t.Errorf("on the way it takes %d bytes", bytes)
+		}
+		return true
+	})
+	if refusal != nil || failure != nil {
+		t.Errorf("its plan gave %v, and its writes %v", refusal, failure)
+	}
+}
+
 func TestAShrunkenFileOfAnothersDoesNotTakeTheRoomThatAnImportMade(t *testing.T) {
 	s := newSite(t)
 	filler := func(n int) string { return strings.Repeat("x", n) }

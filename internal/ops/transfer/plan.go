@@ -122,9 +122,9 @@ func putEach(lines []line, put func(line) error) error {
 	return nil
 }
 
-// putIfItMakesRoom shrinks a file of the importer's own before any other needs that part of its quota.
+// putIfItMakesRoom shrinks a file before any other needs that part of the cell's cap, or of the importer's quota.
 func (p *planner) putIfItMakesRoom(l line) error {
-	if !p.shrinksUnderQuota(l) || p.isAnothers(p.at(l.Path)) {
+	if !p.shrinks(l) || p.takesQuota(l) {
 		return nil
 	}
 	if err := p.put(l); err != nil {
@@ -135,20 +135,21 @@ func (p *planner) putIfItMakesRoom(l line) error {
 	return nil
 }
 
-// shrinksUnderQuota reports whether an importer that has a quota of bytes is to shrink the file.
-func (p *planner) shrinksUnderQuota(l line) bool {
-	if p.tenant == nil || p.tenant.Quota.Bytes == 0 {
-		return false
-	}
+func (p *planner) shrinks(l line) bool {
 	old := p.at(l.Path)
 	return old != nil && len(l.contents()) < len(old.contents)
+}
+
+// takesQuota takes a file that exists, and reports whether it is another's, and the importer has a quota of files or bytes.
+func (p *planner) takesQuota(l line) bool {
+	return p.isAnothers(p.at(l.Path)) && p.tenant.Quota.Bytes|p.tenant.Quota.Files != 0
 }
 
 // postponeOthersShrinking returns the files of others that shrink, and makes put pass over them.
 // Such a file needs no room, but takes any that there is: see charge.
 func (p *planner) postponeOthersShrinking(nodes []line) (postponed []line) {
 	for _, l := range nodes {
-		if p.shrinksUnderQuota(l) && p.isAnothers(p.at(l.Path)) {
+		if p.shrinks(l) && p.takesQuota(l) && p.tenant.Quota.Bytes != 0 {
 			p.nodes[l.Path] = &planned{contents: l.contents(), acl: l.ACL}
 			postponed = append(postponed, l)
 		}
