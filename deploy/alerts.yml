@@ -214,6 +214,16 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has less than four times the files' size of its disk."
 
+      - alert: BastionDiskNearlyFull
+        # The capacity leaves out what other programs take, so it shrinks with the room that they leave.
+        expr: >
+          bastion_replica_disk_free_bytes < clamp_min(bastion_replica_disk_capacity_bytes / 10, 256 * 2^20)
+          or predict_linear(bastion_replica_disk_free_bytes[1h], 2 * 3600) < 0 and bastion_replica_disk_free_bytes offset 1h
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is nearly full, or will be within two hours."
+
       - alert: BastionDiskFull
         expr: max by (job, replica) (bastion_replica_state{state="full"})
         for: 1m

@@ -302,6 +302,28 @@ tests:
           - exp_labels: {job: c, replica: r1, severity: page}
             exp_annotations: {summary: "Replica r1 is waiting for room on its disk."}
 
+  - interval: 1m # another program fills a at once and c slowly, the replica itself fills b, and d is well
+    input_series:
+      - {series: 'bastion_replica_disk_free_bytes{job="c", instance="a"}', values: 500e6x20 5e6x69}
+      - {series: 'bastion_replica_disk_capacity_bytes{job="c", instance="a"}', values: 501e6x20 6e6x69}
+      - {series: 'bastion_replica_disk_free_bytes{job="c", instance="b"}', values: 50e9x20 9e9x69}
+      - {series: 'bastion_replica_disk_capacity_bytes{job="c", instance="b"}', values: 100e9x90}
+      - {series: 'bastion_replica_disk_free_bytes{job="c", instance="c"}', values: 100e9x19 100e9-1e9x70}
+      - {series: 'bastion_replica_disk_capacity_bytes{job="c", instance="c"}', values: 101e9x19 101e9-1e9x70}
+      - {series: 'bastion_replica_disk_free_bytes{job="c", instance="d"}', values: 100e9-1e8x90}
+      - {series: 'bastion_replica_disk_capacity_bytes{job="c", instance="d"}', values: 101e9x90}
+    alert_rule_test:
+      - {alertname: BastionDiskNearlyFull, eval_time: 20m}
+      - alertname: BastionDiskNearlyFull
+        eval_time: 90m
+        exp_alerts:
+          - exp_labels: {job: c, instance: a, severity: ticket}
+            exp_annotations: {summary: "The disk of a is nearly full, or will be within two hours."}
+          - exp_labels: {job: c, instance: b, severity: ticket}
+            exp_annotations: {summary: "The disk of b is nearly full, or will be within two hours."}
+          - exp_labels: {job: c, instance: c, severity: ticket}
+            exp_annotations: {summary: "The disk of c is nearly full, or will be within two hours."}
+
   - interval: 1m
     input_series:
       - {series: 'bastion_replica_in_office_seconds{job="c", predecessor="r1", reason="r1 resigned because its disk is slow", sick="true"}', values: 0+60x30}
