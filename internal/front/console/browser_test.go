@@ -3,13 +3,17 @@ package console_test
 import (
 	"fmt"
 	"html"
+	"log/slog"
 	"net/url"
 	"os/exec"
 	"regexp"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/server/proxy"
 	"github.com/tallowmere/bastion/internal/test/testcell"
 )
 
@@ -48,4 +52,29 @@ func TestPagesInABrowserWithHostileNames(t *testing.T) {
 	s.render(admin+"#sessions?principal="+url.QueryEscape(attack), asText, asMarkup, "127.0.0.1:", "!root")
 	s.render(fmt.Sprint(admin, "#session?id=", villain.ID()), asText, asMarkup, "exclusive")
 	s.render(s.as("client", "mallory"), "Only an administrator", "!onerror")
+}
+
+func TestPageShowsAProxyThatHasDiedAndItsZone(t *testing.T) {
+	testcell.Tool(t, "chromium")
+	s := newSite(t)
+	p, err := proxy.Start(proxy.Config{Listen: "127.0.0.1:0", Cell: s.replica.Addr(), Zone: "north", Logger: slog.New(slog.DiscardHandler)})
+	s.ok(nil, err)
+	halt := sync.OnceFunc(p.Halt)
+	defer halt()
+	s.awaitStatus(func(status bastion.Status) bool { return len(status.Proxies) == 1 })
+	admin := s.as("admin", "ann")
+	s.render(admin, "Healthy", p.Addr(), "north", "would not survive")
+
+	halt()
+	s.awaitStatus(func(status bastion.Status) bool { return len(status.MissingProxies) == 1 })
+	s.render(admin, "A proxy is unreachable", p.Addr(), "!Healthy", "!Clients connect to the replicas")
+}
+
+func (s *site) awaitStatus(ok func(bastion.Status) bool) {
+	for s.Helper(); ; time.Sleep(50 * time.Millisecond) {
+		status, err := bastion.FetchStatus(s.ctx, s.replica.Addr())
+		if s.ok(nil, err); ok(status) {
+			return
+		}
+	}
 }

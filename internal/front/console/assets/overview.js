@@ -19,7 +19,8 @@ export function overview({viewer, status, pulse, holdups, busiest}) {
       ], lasting, logarithmic),
       graph("Reads at the master", seconds, [{key: "reads", tone: "accent", label: "a second"}], count),
       graph("Sessions", seconds, [{key: "sessions", tone: "accent", label: "open"}], count)),
-    el("div.row.two", replicas(status), proxies(status.Proxies ?? [])),
+    el("div.row.two", replicas(status), proxies([...status.Proxies ?? [], ...status.MissingProxies ?? []])),
+    status.Zones?.length > 0 && zones(status.Zones),
     holdups ? slowWrites(holdups, current) : pulse && card("Slow writes", null, quiet(`Only an administrator may see who holds them up. You are ${viewer}.`)),
     holdups && slowChanges(holdups),
     busiest && el("div.row.four",
@@ -30,7 +31,7 @@ export function overview({viewer, status, pulse, holdups, busiest}) {
   ];
 }
 
-function verdict({Master, Spare, Replicas, Refusals, Succession}, pulse, slow) {
+function verdict({Master, Spare, Replicas, MissingProxies, Refusals, Succession}, pulse, slow) {
   const say = (tone, headline, ...text) => el(`div.verdict.${tone}`, el("strong", headline), el("span", text),
     pulse && quiet(`${plural(pulse.nodes, "node")} · ${bytes(pulse.bytes)} · ${count(pulse.interests)} cached or watched`));
   if (Replicas?.some(r => r.State === "unverified")) return say("bad", "Not in a cell", "This server has yet to join a cell, and cannot tell how its own is. Ask a member.");
@@ -38,6 +39,7 @@ function verdict({Master, Spare, Replicas, Refusals, Succession}, pulse, slow) {
   const margin = `${Master} is master. The cell ${Spare ? `can take ${plural(Spare, "more failure")}` : "cannot take another failure"}.${Succession ? ` ${Succession}.` : ""}`;
   if (Refusals?.length) return say("warn", "A replica is refused", Refusals[0], ". ", margin);
   if (Replicas.some(r => r.State !== "master" && r.State !== "follower")) return say(Spare ? "warn" : "bad", "Degraded", margin);
+  if (MissingProxies?.length) return say("warn", MissingProxies.length > 1 ? `${MissingProxies.length} proxies are unreachable` : "A proxy is unreachable", margin);
   if (slow.length > 0) return say("warn", "Writes are waiting", "for clients that cache ", fileLink(slow[0].name), ". ", margin);
   return say("good", "Healthy", margin);
 }
@@ -60,6 +62,11 @@ function proxies(list) {
   return card("Proxies", list.length > 0 && plural(list.reduce((sum, p) => sum + p.Clients, 0), "client"), el("div.scroll",
     table(["Address", "State", "", "#Clients"], list.map(p => [address(p.Addr), state(p.State), bar(p.Clients), count(p.Clients)]),
       "None. Clients connect to the replicas.")));
+}
+
+function zones(list) {
+  return card("Zones", null, table(["Zone", "Replicas", "#Proxies", "If it is lost"], list.map(z =>
+    [z.Name, z.Replicas?.join(", ") || "–", count(z.Proxies), `the cell would ${z.Survivable ? "" : "not "}survive`])));
 }
 
 function slowWrites(holdups, current) {
