@@ -1,5 +1,6 @@
 """The names of tooz's members, groups and locks. A str and its UTF-8 are the same name."""
 
+import hashlib
 import re
 from urllib import parse
 
@@ -34,6 +35,16 @@ def quote(name: Name) -> str:
             " each '/', '%' and byte that is not printable UTF-8 counts three"
         )
     return quoted.replace(".", "%2E") if quoted in (".", "..") else quoted
+
+
+def lock_level(name: Name) -> str:
+    """Like quote, but a name that is too long only once it is quoted gets a digest. A lock's name is never read back."""
+    try:
+        return quote(name)
+    except errors.Invalid:
+        if not 0 < len(key(name)) <= MAX_LEVEL:
+            raise
+        return "%%" + hashlib.sha256(key(name)).hexdigest()  # quote never gives two in a row
 
 
 def unquote(level: str, like: Name) -> Name:

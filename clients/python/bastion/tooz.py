@@ -22,7 +22,7 @@ from . import _clock, election, errors
 from ._clock import remaining
 from ._tooz_calls import tooz_errors, wait_for
 from ._tooz_lock import BastionLock as BastionLock
-from ._tooz_names import Name, Names, quote, unquote
+from ._tooz_names import Name, Names, lock_level, quote, unquote
 from ._tooz_names import key as _key
 from ._tooz_options import read_options
 from .client import Client, connect
@@ -414,4 +414,4 @@ class BastionDriver(coordination.CoordinationDriverCachedRunWatchers):
 
     def get_lock(self, name: Name) -> BastionLock:
         with tooz_errors():
-            return BastionLock(name, f"{self._prefix}/locks/{quote(name)}", self)
+            return BastionLock(name, f"{self._prefix}/locks/{lock_level(name)}", self)

@@ -430,6 +430,13 @@ class ToozTest(ToozCase):
             self.assertFalse(driver.get_lock(name.encode()).acquire(blocking=False))
         self.assertRaisesRegex(tooz.ToozError, "takes 258 bytes", driver.get_lock, "\u6771" * 86)
 
+    def test_a_lock_may_have_any_name_of_up_to_255_bytes(self) -> None:
+        driver, other = self.start(b"a"), self.start(b"b")
+        for name in b"/" * 255, b"mount-nas:" + b"/volume" * 28, b"\xff" * 255:
+            with driver.get_lock(name):
+                self.assertFalse(other.get_lock(name).acquire(blocking=False))
+                self.assertTrue(other.get_lock(name[:-1]).acquire(blocking=False))
+
     def test_known_issue_a_group_with_many_slashes_is_refused(self) -> None:
         import tooz
 
