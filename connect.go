@@ -2,6 +2,7 @@ package bastion
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -62,8 +63,14 @@ func (d *driver) stayConnected(ctx context.Context, k connector, giveUp func(err
 		giveUp(why)
 		d.step(d.session.Expire)
 	})
+	refused := func(why error) {
+		if errors.Is(why, ErrPermission) {
+			k.past.refusal.Store(pb.Errorf(pb.Code_PERMISSION, "%v", why))
+		}
+		giveUp(why)
+	}
 	for {
-		conn, err := k.Connect(giveUp)
+		conn, err := k.Connect(refused)
 		if err != nil {
 			d.dialErr = k.Stop()
 			return

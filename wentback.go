@@ -11,7 +11,7 @@ import (
 // Servers refuse the client if the cell has since gone back in time (R2).
 type pastSeen struct {
 	revision atomic.Uint64
-	refusal  atomic.Pointer[pb.Error] // the last such refusal, unless the session has since been renewed
+	refusal  atomic.Pointer[pb.Error] // the last such refusal, or of its credentials, unless the session has since been renewed
 	replaced atomic.Pointer[error]    // set for good once the cell's restoration has been found serving
 }
 

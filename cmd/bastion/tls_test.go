@@ -1,11 +1,14 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tallowmere/bastion"
 )
@@ -43,4 +46,27 @@ func TestACellInTLS(t *testing.T) {
 	}
 	c.bastion("get", "/big").wantFailure(exitForbidden, "speaks only TLS")
 	c.bastion("sessions").wantFailure(exitForbidden, "speaks only TLS")
+}
+
+// Servers refuse a certificate that has ended in the same way.
+func TestRunningClientIsToldThatItsCertificateIsRefused(t *testing.T) {
+	t.Parallel()
+	c := startCell(t, "--tls", "--session-lease=1m")
+	authority := filepath.Dir(c.Certs)
+	c.bastion("certs", "issue", "alice", "--dir", authority).wantExit(0)
+	own := filepath.Join(t.TempDir(), "alice") // a copy, which does not learn of the revocation
+	if err := os.CopyFS(own, os.DirFS(filepath.Join(authority, "alice"))); err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	defer cancel()
+	client := must(bastion.Dial(ctx, c.Cell, bastion.WithCredentials(must(bastion.LoadCredentials(own)))))
+	defer shutDown(client, time.Millisecond) // no server will confirm it
+	c.bastion("certs", "revoke", "alice", "--dir", authority).wantExit(0)
+	eventually(t, "a call's error names the certificate", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		defer cancel()
+		_, err := client.Fetch(ctx, "/f")
+		return errors.Is(err, bastion.ErrUnavailable) && strings.Contains(err.Error(), "certificate")
+	})
 }

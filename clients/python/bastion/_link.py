@@ -142,6 +142,8 @@ class Link:
             elif verb is Verb.USE:
                 self._use(self._answered.pop(attempt))
         self.refusal = self._connector.refusal()
+        if isinstance(self.refusal, errors.PermissionDenied):
+            self._session.leases.note = f" ({self.refusal})"
         self._session.leases.note_sign_of_life(self._connector.sign_of_life_at)
         if self._connector.book.replaced and not self._session.finished:
             self._session.leases.note = f" ({self._connector.book.replaced})"

@@ -266,6 +266,19 @@ class TLSTest(unittest.TestCase):
             eventually(lambda: client._driver.link._connection is None)
             (own / "revoked").write_text("")  # so that it can close its session
 
+    def test_a_running_client_is_told_that_its_certificate_is_refused(self) -> None:
+        own = shutil.copytree(self.issue("refused"), self.cell.dir / "refused")
+        client = self.cell.connect(certs=own)
+        self.addCleanup(client._driver.abandon)
+        self.cell.command("certs", "revoke", "refused", f"--dir={self.certs}")
+
+        def is_told() -> bool:
+            with self.assertRaises(bastion.Error) as caught:
+                client.fetch("/absent", timeout=0.1)
+            return not isinstance(caught.exception, bastion.PermissionDenied) and "certificate" in str(caught.exception)
+
+        eventually(is_told)
+
     def test_a_revocation_is_heeded_though_the_key_is_unusable(self):
         issued = self.issue("keyless")
         server = ssl.PEM_cert_to_DER_cert((self.certs / "r1/tls.crt").read_text())
