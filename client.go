@@ -136,6 +136,9 @@ func Dial(ctx context.Context, cell string, opts ...Option) (*Client, error) {
 	connector.connected = wire.ErrandOf(ctx).Connected
 	connector.OnSignOfLife(wire.ErrandOf(ctx).SignOfLife)
 	connector.replaced = wire.ErrandOf(ctx).Replaced
+	if shared := wire.ErrandOf(ctx).Seen; shared != nil {
+		connector.past.revision = shared
+	}
 	return open(ctx, cell, o, connector)
 }
 

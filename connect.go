@@ -28,7 +28,7 @@ func newConnector(caller dial.Caller, o options) (connector, error) {
 	caller.Zone = o.zone
 	caller.Placement = dial.Placement(o.placement)
 	caller.Certified = o.certified
-	past, principal := &pastSeen{}, o.principal
+	past, principal := &pastSeen{revision: &wire.Seen{}}, o.principal
 	hello := func() *pb.Hello {
 		hello := &pb.Hello{Principal: principal}
 		hello.Seen = past.revision.Load() // mutant:R2-hello
@@ -143,7 +143,7 @@ func (l *link) received(f *pb.ServerFrame, secret, seen uint64, lease time.Durat
 	}
 	if seen > l.seen {
 		l.seen = seen
-		l.past.note(seen)
+		l.past.revision.Note(seen)
 	}
 	if !l.hasSession && secret != 0 {
 		l.hasSession = true

@@ -113,7 +113,7 @@ func TestAnswerToAnOldHelloIsNotUsed(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		time.AfterFunc(time.Second, func() { k.past.note(7) })
+		time.AfterFunc(time.Second, func() { k.past.revision.Note(7) })
 		ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
 		defer cancel()
 		k.Start(ctx)

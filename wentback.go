@@ -4,22 +4,16 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
 // A pastSeen is what a client has seen of its cell, in this session and in those that it was redialled from.
 // Servers refuse the client if the cell has since gone back in time (R2).
 type pastSeen struct {
-	revision atomic.Uint64
+	revision *wire.Seen
 	refusal  atomic.Pointer[pb.Error] // the last such refusal, or of its credentials, unless the session has since been renewed
 	replaced atomic.Pointer[error]    // set for good once the cell's restoration has been found serving
-}
-
-// note is called by one goroutine at a time.
-func (p *pastSeen) note(revision uint64) {
-	if revision > p.revision.Load() {
-		p.revision.Store(revision)
-	}
 }
 
 // explain adds the refusal, if there is one, to an error, which may be nil.

@@ -68,7 +68,7 @@ func Start(ctx context.Context, cfg Config) (*Agent, error) {
 	var leave context.CancelCauseFunc
 	a.router.cell, leave = context.WithCancelCause(context.Background())
 	a.router.ask = func(ctx context.Context) { _, _ = a.current().Fetch(ctx, "/") } // any answer will do
-	errand := wire.Errand{Connected: a.router.follow, SignOfLife: a.router.noteSignOfLife, Replaced: leave}
+	errand := wire.Errand{Connected: a.router.follow, SignOfLife: a.router.noteSignOfLife, Replaced: leave, Seen: &a.router.seen}
 	ctx, cancel := context.WithTimeout(wire.WithErrand(ctx, errand), cfg.Timeout)
 	defer cancel()
 	// A caller that waits for a lock makes no new call, by which we could notice that its server has hung.
@@ -102,7 +102,7 @@ func (a *Agent) Serve(ctx context.Context) error {
 		refusals.Log("error", "the agent has too many calls or connections; raise its limit on descriptors, or run more agents")
 	}
 	data := gateway.Config{
-		Lines: lines, MaxCalls: callers, OnFull: onFull,
+		Lines: lines, MaxCalls: callers, OnFull: onFull, Seen: &a.router.seen,
 		Connect: a.router.connect, Sessions: oneSession{a.client}, Cached: a.cfg.CacheBytes > 0, Ready: a.ready, Timeout: a.cfg.Timeout,
 		CutOffFor: func() time.Duration { return 0 }, // its client leaves a server that is, and takes the callers along
 

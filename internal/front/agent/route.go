@@ -41,6 +41,8 @@ type router struct {
 	// cell ends if the cell's restoration is found serving. No caller's call may then reach the old cell.
 	cell context.Context
 
+	seen wire.Seen // by the agent's own client, and in its callers' sessions
+
 	dial      wire.Dialer
 	principal *pb.Principal
 	latest    atomic.Pointer[route] // set before the first session opens
@@ -73,6 +75,7 @@ func (r *router) connect(ctx context.Context, hello *pb.Hello) (net.Conn, *pb.We
 	}
 	to := r.latest.Load()
 	hello.Principal = r.principal // mutant:agent-principal
+	hello.Seen = max(hello.Seen, r.seen.Load())
 	hello.Cell = to.welcome.Cell
 	hello.CellId = to.welcome.CellId
 	ctx, cancel := context.WithCancel(ctx)
@@ -85,7 +88,7 @@ func (r *router) connect(ctx context.Context, hello *pb.Hello) (net.Conn, *pb.We
 	if err != nil {
 		conn.end()
 		// One server's refusal is not the cell's answer to the call, so the error must not have its kind.
-		return nil, nil, fmt.Errorf("the agent's server did not take the call: %v", err) //nolint:errorlint // as above
+		return nil, welcome, fmt.Errorf("the agent's server did not take the call: %v", err) //nolint:errorlint // as above
 	}
 	conn.Conn = nc
 	conn.heardAt.Store(int64(clock.Now()))

@@ -30,6 +30,8 @@ var (
 // Each session is opened at its first use, so that an address nobody uses
 // costs the cell nothing. A SessionPool is safe for concurrent use.
 type SessionPool struct {
+	Seen wire.Seen // by all its sessions
+
 	cell        string
 	dial        wire.Dialer
 	limit       int
@@ -105,7 +107,7 @@ func (p *SessionPool) client(ctx context.Context, m *poolEntry) (c *bastion.Clie
 		return nil, fmt.Errorf("%w: no session yet: %w", bastion.ErrUnavailable, ctx.Err())
 	}
 	if c == nil || c.Err() != nil {
-		c, err = bastion.Dial(ctx, p.cell, bastion.WithDialer(p.dial), bastion.WithPlacement(bastion.Pinned),
+		c, err = bastion.Dial(wire.WithErrand(ctx, wire.Errand{Seen: &p.Seen}), p.cell, bastion.WithDialer(p.dial), bastion.WithPlacement(bastion.Pinned),
 			bastion.WithPrincipal(m.name, m.admin),
 			bastion.WithCacheSize(0), // so that our death holds up writes only to what is being watched (C2)
 		)

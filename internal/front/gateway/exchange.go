@@ -39,7 +39,11 @@ type exchange struct {
 // dial connects to the proxy as the caller, whatever the hello says of who that is.
 func (s service) dial(ctx context.Context, hello *pb.Hello) (net.Conn, *pb.Welcome, error) {
 	hello.Principal = callerOf(ctx)
+	hello.Seen = max(hello.Seen, seenBy(ctx))
 	nc, welcome, err := s.Connect(ctx, hello)
+	if refusal := refusePast(ctx, welcome); refusal != nil {
+		return nil, welcome, refusal
+	}
 	if refusal := new(pb.Error); err != nil && !errors.As(err, &refusal) {
 		err = fmt.Errorf("%w: %w", bastion.ErrUnavailable, err)
 	}
@@ -55,7 +59,7 @@ func (s service) run(ctx context.Context, x exchange) error {
 
 // converse tries a kept line first. If that has died meanwhile it asks again on a new one, which is safe for every question (P8).
 func (s service) converse(ctx context.Context, x exchange) error {
-	if kept := s.Lines.take(x.session, x.request); kept != nil {
+	if kept := s.takeLine(ctx, x); kept != nil {
 		err := s.converseOn(ctx, kept, x, true)
 		if !errors.Is(err, errLineDead) {
 			return err
@@ -68,6 +72,7 @@ func (s service) converse(ctx context.Context, x exchange) error {
 		s.Lines.discard(l)
 		return err
 	}
+	l.seen = seenBy(ctx)
 	l.Conn = wire.NewConn(nc, wire.ClientLimits)
 	l.patience = max(leastLinePatience, 3*time.Since(began))
 	return s.converseOn(ctx, l, x, false)
@@ -106,7 +111,9 @@ func (s service) awaitAnswer(ctx context.Context, l *line, x exchange, wasKept b
 		if err != nil {
 			return err
 		}
+		s.Seen.Note(f.Revision)
 		if x.answers(f) {
+			s.tellSeen(ctx)
 			return nil
 		}
 		if f.Pong && !f.NoMaster {

@@ -28,12 +28,17 @@ func (s service) withPooledSession(ctx context.Context, f func(context.Context, 
 	if lapsed && !errors.Is(err, bastion.ErrUnknownOutcome) {
 		return noMaster(errors.Is(err, pb.ErrAwaitsVouch))
 	}
+	s.tellSeen(ctx)
 	return err
 }
 
 // forward makes a request for a caller that has named no session.
 func (s service) forward(ctx context.Context, r *pb.Request) (*pb.Reply, error) {
-	return ask(ctx, s, func(ctx context.Context, c *bastion.Client) (*pb.Reply, error) { return wire.Forward(ctx, c, r) })
+	reply, err := ask(ctx, s, func(ctx context.Context, c *bastion.Client) (*pb.Reply, error) { return wire.Forward(ctx, c, r) })
+	if r.Change != nil && errors.Is(err, errUnvetted) {
+		err = fmt.Errorf("%w: %v", bastion.ErrUnknownOutcome, err) //nolint:errorlint // it must not be repeated, whatever the reason's kind
+	}
+	return reply, err
 }
 
 // ask makes one call in the gateway's own session, within its timeout.
@@ -42,7 +47,7 @@ func ask[T any](ctx context.Context, s service, call func(context.Context, *bast
 	defer cancel()
 	err = s.withPooledSession(ctx, func(ctx context.Context, c *bastion.Client) error {
 		result, err = call(ctx, c)
-		return err
+		return s.vetAnswer(ctx, err)
 	})
 	return result, err
 }

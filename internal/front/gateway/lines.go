@@ -27,6 +27,7 @@ type line struct {
 	session  uint64
 	route    context.Context
 	patience time.Duration
+	seen     uint64 // as its caller gave for the hello
 
 	// repeatedThrough is the highest request that was sent more than once. A second reply to such a one may
 	// still come, and could be taken for the reply to another request with the same number.

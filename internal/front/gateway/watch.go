@@ -29,7 +29,7 @@ func (s service) Poll(ctx context.Context, r *api.WatchRequest) (node *api.Node,
 	err = s.follow(ctx, r, func(ctx context.Context, w *watch) error {
 		for {
 			if node, err = w.next(ctx, r.Known); !node.GetUnchanged() {
-				return err
+				return s.vetAnswer(ctx, err)
 			}
 			if err := pad(ctx); err != nil {
 				return err

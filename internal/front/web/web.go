@@ -50,7 +50,7 @@ func Serve(ctx context.Context, ln net.Listener, cfg Config) error {
 	defer sessions.Close()
 	data := gateway.Config{
 		Connect: gateway.ThroughProxy(cfg.Dial), Sessions: sessions, Ready: cfg.Server.Ready, Timeout: cfg.Timeout, MaxSilence: cfg.MaxSilence,
-		CutOffFor: func() time.Duration { return cfg.Server.ProxyStats().CutOffFor },
+		CutOffFor: func() time.Duration { return cfg.Server.ProxyStats().CutOffFor }, Seen: &sessions.Seen,
 	}
 	own := &ownProxy{cfg: cfg}
 	gate := cfg.Server.Gate()

@@ -21,6 +21,8 @@ type Errand struct {
 	SignOfLife func()
 	// Replaced, unless it is nil, is told if the cell's restoration is found serving, before the session ends for that.
 	Replaced func(why error)
+	// Seen, unless it is nil, is where the client keeps what it has seen, together with others of its process.
+	Seen *Seen
 
 	// These describe the dialer that FetchStatus was given: how it resolves names, and whether it checks certificates.
 	LookUp    LookUp
