@@ -12,6 +12,8 @@ An adoption review found that Java could reach a cell only through ZooKeeper's p
 | gRPC | grpc-java, Netty, Guava, protobuf | Those clash with the versions that large Java programs already have, and Debian's grpc-java is 1.41. |
 | **JSON, on `java.net.http`** | nothing | Chosen. It costs a small JSON reader and XXH64, and base64 on large files. |
 
+The rest of this section, and the next two, describe release 0.8. [java-network.md](java-network.md) has what replaced them.
+
 Only the last was built. It uses HTTP/1.1. Over HTTP/2 the JDK keeps one connection to a server and never pings it, so after a partition every retry would share the dead one.
 
 ## One rule for finding a server

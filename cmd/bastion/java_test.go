@@ -61,6 +61,8 @@ func TestJava(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, classPath){
 		"rules":         testJavaRules,
 		"fence":         testJavaFenceAndGoGuardShareNoDirectory,
+		"network":       testJavaThroughFaultsOfTheNetwork,
+		"refusals":      testJavaAtAServerThatRefuses,
 		"tour":          testJavaTour,
 		"calls":         testJavaCalls,
 		"frozen leader": testFrozenJavaLeader,
@@ -102,6 +104,15 @@ func testJavaFenceAndGoGuardShareNoDirectory(t *testing.T, java classPath) {
 		java.start(t, nil, program, gos).wantExit(1)
 		expect.Is(t, errors.Join(os.RemoveAll(filepath.Join(javas, "marks")), os.RemoveAll(filepath.Join(gos, "marks"))), nil)
 	}
+}
+
+func testJavaThroughFaultsOfTheNetwork(t *testing.T, java classPath) {
+	c := startCell(t, "--replicas=1", "--session-lease=20s")
+	java.start(t, nil, "io.github.tallowmere.bastion.NetworkChecks", c.httpAddresses(), filepath.Join(t.TempDir(), "hosts")).wantExit(0)
+}
+
+func testJavaAtAServerThatRefuses(t *testing.T, java classPath) {
+	java.start(t, nil, "io.github.tallowmere.bastion.RefusalChecks").wantExit(0)
 }
 
 func testJavaTour(t *testing.T, java classPath) {

@@ -10,4 +10,4 @@
 
 **Cost.** An indented block, which Java alone took, is now passed over.
 
-**Test.** `RuleChecks.testPemThatIsCommentedOutIsNotRead`, in `TestJava`.
+**Test.** `RuleChecks.testPemThatIsCommentedOutIsNotRead`, in `TestJava`, and Python's `test_a_certificate_that_is_partly_commented_out_is_not_read`.

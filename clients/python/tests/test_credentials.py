@@ -63,6 +63,11 @@ class CredentialsTest(unittest.TestCase):
         for text in "Jan  5 09:34:43 2018 GMT", "Feb 29 00:00:00 2028 GMT", "Jul 10 01:02:03 2050 GMT", "Dec 31 23:59:59 9999 GMT":
             self.assertEqual(_tls._parse_time(text), ssl.cert_time_to_seconds(text))
 
+    def test_a_certificate_that_is_partly_commented_out_is_not_read(self) -> None:
+        block = "-----BEGIN CERTIFICATE-----\nAAAA\n-----END CERTIFICATE-----\n"
+        for text in block.replace("AAAA", "#AAAA"), block.replace("-----END", "#-----END"):
+            self.assertEqual(_tls._certificates({"ca.crt": text + block.replace("AAAA", "BBBB")}, "ca.crt"), [b"\x04\x10A"])
+
     def test_directories_are_read_as_every_client_reads_them(self):
         issued, other = self.issue(), self.issue()
         parts = {name: (issued / name).read_text() for name in ("ca.crt", "tls.crt", "tls.key")}

@@ -1,16 +1,13 @@
 package io.github.tallowmere.bastion;
 
 import io.github.tallowmere.bastion.BastionException.Kind;
-import io.github.tallowmere.bastion.Servers.Outcome;
-import io.github.tallowmere.bastion.Servers.Verdict;
-import java.time.Duration;
+import io.github.tallowmere.bastion.Outcome.Verdict;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashMap;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
+import java.util.List;
+import java.util.Map;
 
 /**
  * Chooses a new client's cell (P13). An old cell that is cut off from its restoration goes on serving, and a list
@@ -18,12 +15,16 @@ import java.util.concurrent.TimeoutException;
  * A cell is known by the first of its servers' answers.
  */
 final class Census {
-  /** What the other addresses have, beyond twice the time that the first took to answer. */
-  static final long TURN = Duration.ofSeconds(1).toNanos();
+  /** What a silent server has from when connecting began. That is time for a lost packet, or a pause of 3 s. */
+  static final long TURN = 7 * Timing.SECOND / 2;
+
+  /** Of a name that has more addresses, the rest are left to the {@link Lookout}. */
+  static final int SAMPLE = 9;
 
   private final Servers servers;
   private final long turn;
   private final long deadline;
+  private final long began = Clock.SYSTEM.steady();
 
   Census(Servers servers, long turn, long deadline) {
     this.servers = servers;
@@ -33,8 +34,9 @@ final class Census {
 
   /** Keeps the client to the cell that has replaced all the others that its addresses could mean, or throws. */
   void chooseCell() throws InterruptedException {
-    var first = new Call(servers, Servers.GREETING, new Json()).run(deadline, () -> {});
-    var cells = cellsBeside(first);
+    var first = Call.greeting(servers).run(deadline, () -> {});
+    var answers = greetOthers(first, null).values().stream().map(answer -> Outcome.of(servers, answer)).filter(answer -> answer.cellId() != null).toList();
+    var cells = cellsAmong(first, answers);
     var chosen = first;
     for (var cell : cells) {
       if (cell != chosen && answersTo(cell, chosen.cellId())) { // as a restoration does to its original's id
@@ -49,36 +51,42 @@ final class Census {
         throw new BastionException(Kind.INVALID, "the addresses lead to both " + describe(chosen) + " and " + describe(cell) + ": give one's id, as ID@HOST:PORT");
       }
     }
-    servers.preferred = chosen.server();
+    first.server().isCleared = true;
+    answers.forEach(answer -> answer.server().isCleared = true);
+    servers.noteRenewer(chosen.server());
     servers.keepTo(chosen.cellId());
   }
 
-  /** Returns every cell that answers in its turn, beginning with the first. */
-  private Collection<Outcome> cellsBeside(Outcome first) throws InterruptedException {
-    long now = Clock.SYSTEM.steady();
-    long turnEnds = now + turn + 2 * (now - first.sent().steady());
+  /** Greets the servers beside one that has answered, and returns the exchanges that end in their turn. */
+  Map<Server, Exchange> greetOthers(Outcome first, String wanted) throws InterruptedException {
+    long answerTime = Clock.SYSTEM.steady() - first.sent().steady();
+    boolean areNamesKnown = servers.awaitNames(Math.min(began + turn, deadline));
+    var others = sample();
+    others.remove(first.server());
+    long turnEnds = Math.max(began + turn, Clock.SYSTEM.steady() + Timing.PATIENCE + 2 * answerTime);
+    var answers = Greetings.ask(servers, others, servers.get(Servers.GREETING, wanted), Math.min(turnEnds, deadline));
+    if ((answers.size() < others.size() || !areNamesKnown) && Clock.SYSTEM.steady() >= deadline) {
+      throw new BastionException(Kind.UNAVAILABLE, "an address has yet to say of which cell it is: take it out of the list, or allow more time");
+    }
+    return answers;
+  }
+
+  private List<Server> sample() {
+    var chosen = new ArrayList<Server>();
+    for (var address : servers.given()) {
+      var own = new ArrayList<>(servers.all().stream().filter(server -> address.known().contains(server.address)).toList());
+      Collections.shuffle(own);
+      own.forEach(server -> server.isCleared = true);
+      own.stream().limit(SAMPLE).filter(server -> !chosen.contains(server)).forEach(chosen::add);
+    }
+    chosen.forEach(server -> server.isCleared = false);
+    return chosen;
+  }
+
+  private static Collection<Outcome> cellsAmong(Outcome first, List<Outcome> answers) {
     var cells = new LinkedHashMap<String, Outcome>();
     cells.put(first.cellId(), first);
-    var greetings = new ArrayList<Future<Outcome>>();
-    try {
-      for (int i = 0; i < servers.count(); i++) {
-        int server = i;
-        if (server != first.server()) {
-          greetings.add(Threads.start(() -> servers.greet(server, null)));
-        }
-      }
-      for (var greeting : greetings) {
-        var outcome = await(greeting, Math.min(turnEnds, deadline));
-        if (outcome == null && deadline < turnEnds) {
-          throw new BastionException(Kind.UNAVAILABLE, "an address has yet to say of which cell it is: take it out of the list, or allow more time");
-        }
-        if (outcome != null && outcome.cellId() != null) {
-          cells.putIfAbsent(outcome.cellId(), outcome);
-        }
-      }
-    } finally {
-      greetings.forEach(greeting -> greeting.cancel(true));
-    }
+    answers.forEach(answer -> cells.putIfAbsent(answer.cellId(), answer));
     return cells.values();
   }
 
@@ -87,27 +95,15 @@ final class Census {
   }
 
   private boolean answersTo(Outcome cell, String nameOrId) throws InterruptedException {
-    var outcome = await(Threads.start(() -> servers.greet(cell.server(), nameOrId)), deadline);
-    if (outcome == null || outcome.verdict() == Verdict.FAILED) {
+    var answer = Greetings.ask(servers, List.of(cell.server()), servers.get(Servers.GREETING, nameOrId), deadline).get(cell.server());
+    var outcome = answer == null ? null : Outcome.of(servers, answer);
+    if (outcome == null || outcome.verdict() == Verdict.FAILED || outcome.verdict() == Verdict.OVERLOADED) {
       throw new BastionException(Kind.UNAVAILABLE, "the addresses lead to several cells, and " + describe(cell) + " has stopped answering");
     }
     return cell.cellId().equals(outcome.cellId());
   }
 
-  /** Returns null, and gives the greeting up, if it has not ended by then. */
-  private static Outcome await(Future<Outcome> greeting, long until) throws InterruptedException {
-    try {
-      return greeting.get(until - Clock.SYSTEM.steady(), TimeUnit.NANOSECONDS);
-    } catch (TimeoutException e) {
-      return null;
-    } catch (ExecutionException e) {
-      throw new IllegalStateException(e.getCause());
-    } finally {
-      greeting.cancel(true);
-    }
-  }
-
-  private String describe(Outcome cell) {
-    return "cell " + cell.cellId() + " at " + servers.address(cell.server());
+  private static String describe(Outcome cell) {
+    return "cell " + cell.cellId() + " at " + cell.server();
   }
 }

@@ -92,9 +92,9 @@ public final class Client implements AutoCloseable {
 
     /** Opens the client's first session. The client keeps to that cell, and never takes another, even one restored from it. */
     public Client connect() throws InterruptedException {
-      var servers = new Servers(cell, agent, new Http(certs), certs != null);
+      var servers = new Servers(cell, agent, new Trust(certs));
       var keeper = new Keeper(servers, new Json().with("lease", lease).with("grace", grace), timeout);
-      keeper.start(certs != null);
+      keeper.start();
       return new Client(servers, keeper, timeout);
     }
   }
@@ -213,7 +213,8 @@ public final class Client implements AutoCloseable {
 
   /**
    * Ends the session, which frees its locks and deletes its ephemeral files. It throws UNAVAILABLE if the cell
-   * has not confirmed that in time, and they then go when the lease does.
+   * has not confirmed that in time. They then go when the lease does, unless a later call succeeds. Either way
+   * the client's connections are closed, and its threads end.
    */
   public void shutdown(Duration limit) throws InterruptedException {
     keeper.close(Clock.after(limit));
@@ -230,25 +231,40 @@ public final class Client implements AutoCloseable {
   }
 
   private Json ask(String method, Json request, long deadline) throws InterruptedException {
-    return call(method, request).run(deadline, this::checkOpen).reply();
+    var reply = call(method, request).run(deadline, this::checkOpen).reply();
+    checkCellHasOurPast();
+    return reply;
+  }
+
+  /** An agent's cache cannot tell that the cell has lost what we have seen, but our renewals can (R2). */
+  void checkCellHasOurPast() {
+    var refusal = servers.wentBack;
+    if (refusal != null) {
+      throw refusal.rethrown();
+    }
   }
 
   Call call(String method, Json request) {
     return new Call(servers, method, request);
   }
 
-  /** Waits for a session for as long as it takes, through a quota's refusals too. */
+  /** Waits for a session for as long as it takes, through refusals of a quota or of credentials too, since those can be mended. */
   Session awaitSession() throws InterruptedException {
     while (true) {
       try {
         return keeper.await(Clock.NEVER);
       } catch (BastionException e) {
-        if (e.kind() != Kind.LIMIT) {
+        if (e.kind() != Kind.LIMIT && e.kind() != Kind.PERMISSION) {
           throw e;
         }
         Thread.sleep(Duration.ofNanos(Clock.TICK).toMillis());
       }
     }
+  }
+
+  /** Returns whether it will never have another session. */
+  boolean isFinished() {
+    return keeper.isClosed() || servers.lookout.isReplaced();
   }
 
   Lease.State state() {

@@ -17,12 +17,14 @@ import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
@@ -61,7 +63,35 @@ record Credentials(String authorities, String certificate, String key, String re
     return identity(certificates(certificate, "tls.crt").get(0)).toString();
   }
 
-  SSLContext context() throws GeneralSecurityException, IOException {
+  /** The holder's own certificate is one that no server would take. */
+  static final class Unacceptable extends GeneralSecurityException {
+    private static final long serialVersionUID = 1;
+
+    Unacceptable(String why, Throwable cause) {
+      super("tls.crt " + why, cause);
+    }
+  }
+
+  /** Holds the holder's certificate to the rules that servers will, and returns when it expires. */
+  Instant verifyOwn() throws GeneralSecurityException, IOException {
+    var chain = ownChain(ownKey()).toArray(X509Certificate[]::new);
+    var end = Stream.of(chain).map(shown -> shown.getNotAfter().toInstant()).min(Instant::compareTo).orElseThrow();
+    if (Instant.now().isAfter(end)) {
+      throw new Unacceptable("expired at " + end, null);
+    }
+    var signatures = signatures();
+    try {
+      signatures.checkClientTrusted(chain, chain[0].getPublicKey().getAlgorithm());
+    } catch (CertificateException e) {
+      throw new Unacceptable("does not pass under ca.crt: " + e.getMessage(), e);
+    }
+    if (Revoked.isUnique(chain[0].getSerialNumber()) && Revoked.serials(revoked).contains(chain[0].getSerialNumber())) {
+      throw new Unacceptable("has been revoked", null);
+    }
+    return end;
+  }
+
+  private X509TrustManager signatures() throws GeneralSecurityException, IOException {
     var store = KeyStore.getInstance("PKCS12");
     store.load(null, null);
     for (var authority : certificates(authorities, "ca.crt")) {
@@ -69,23 +99,42 @@ record Credentials(String authorities, String certificate, String key, String re
     }
     var trust = TrustManagerFactory.getInstance("PKIX");
     trust.init(store);
+    return (X509TrustManager) trust.getTrustManagers()[0];
+  }
+
+  SSLContext context() throws GeneralSecurityException, IOException {
     String cell = identity(certificates(certificate, "tls.crt").get(0)).cell();
-    var servers = new ServerCheck((X509TrustManager) trust.getTrustManagers()[0], cell, Revoked.serials(revoked));
+    var servers = new ServerCheck(signatures(), cell, Revoked.serials(revoked));
     var context = SSLContext.getInstance("TLSv1.3");
     context.init(keyManagers(), new TrustManager[] {servers}, null);
     return context;
   }
 
-  private KeyManager[] keyManagers() throws GeneralSecurityException, IOException {
+  private PrivateKey ownKey() throws GeneralSecurityException {
     var keys = pem(key, "PRIVATE KEY");
     if (keys.isEmpty()) {
       throw new GeneralSecurityException("tls.key must hold an unencrypted key in PKCS #8; 'openssl pkey' converts others");
     }
+    String algorithm = certificates(certificate, "tls.crt").get(0).getPublicKey().getAlgorithm();
+    return KeyFactory.getInstance(algorithm).generatePrivate(new PKCS8EncodedKeySpec(keys.get(0)));
+  }
+
+  private List<X509Certificate> ownChain(PrivateKey own) throws GeneralSecurityException {
     var chain = certificates(certificate, "tls.crt");
-    var own = KeyFactory.getInstance(chain.get(0).getPublicKey().getAlgorithm()).generatePrivate(new PKCS8EncodedKeySpec(keys.get(0)));
-    if (!matches(own, chain.get(0))) { // a renewal that was cut short has replaced only the key, whose file has its certificate too
-      chain = certificates(key, "tls.key, which is not the key of tls.crt,");
+    if (matches(own, chain.get(0))) {
+      return chain;
     }
+    // A renewal that was cut short has replaced only the key, whose file has its certificate too.
+    var spare = certificates(key, "tls.key, which is not the key of tls.crt,");
+    if (!matches(own, spare.get(0)) || !identity(spare.get(0)).equals(identity(chain.get(0)))) {
+      throw new GeneralSecurityException("tls.key is not the key of tls.crt");
+    }
+    return spare;
+  }
+
+  private KeyManager[] keyManagers() throws GeneralSecurityException, IOException {
+    var own = ownKey();
+    var chain = ownChain(own);
     var store = KeyStore.getInstance("JKS"); // PKCS12 would spend long encrypting a key that never leaves memory
     store.load(null, null);
     store.setKeyEntry("own", own, new char[0], chain.toArray(X509Certificate[]::new));

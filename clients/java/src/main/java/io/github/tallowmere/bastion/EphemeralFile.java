@@ -4,8 +4,6 @@ import io.github.tallowmere.bastion.BastionException.Kind;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 
 /**
@@ -18,7 +16,7 @@ final class EphemeralFile {
 
   private final Session session;
   private final String path;
-  private Future<?> last = CompletableFuture.completedFuture(null);
+  private final Workers changes = new Workers(1);
   private Future<?> deletion;
   private volatile boolean mayExist;
 
@@ -37,12 +35,13 @@ final class EphemeralFile {
       throw new BastionException(Kind.RELEASED, path + " has been given up");
     }
     var op = Op.write(path, text).ephemeral().parents();
-    return afterLast(() -> {
+    return changes.start(() -> {
+      boolean mayHaveExisted = mayExist;
+      mayExist = true;
       try {
         session.commit(Clock.NEVER, Tickets.ORDINARY_LANES, List.of(guard == null ? op : op.ifHeld(guard)));
-        mayExist = true;
       } catch (BastionException e) {
-        mayExist |= e.outcomeUnknown();
+        mayExist = mayHaveExisted || e.outcomeUnknown();
         throw e;
       }
       return null;
@@ -52,9 +51,9 @@ final class EphemeralFile {
   /** Starts to delete the file and then, only once it has surely gone, runs next. */
   synchronized Future<?> delete(Callable<?> next) {
     if (deletion == null) {
-      deletion = afterLast(() -> {
+      deletion = changes.start(() -> {
         while (mayExist) {
-          tryToRemove();
+          Threads.persist("deletion", this::tryToRemove);
         }
         return next.call();
       });
@@ -73,18 +72,5 @@ final class EphemeralFile {
         session.awaitChange(session.lease());
       }
     }
-  }
-
-  private Future<?> afterLast(Callable<?> change) {
-    var before = last;
-    last = Threads.start(() -> {
-      try {
-        before.get();
-      } catch (ExecutionException e) {
-        // That is for its own caller to hear of.
-      }
-      return change.call();
-    });
-    return last;
   }
 }

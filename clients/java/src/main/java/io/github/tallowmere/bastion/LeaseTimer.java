@@ -18,12 +18,20 @@ final class LeaseTimer {
   /** Renewals also find a server that hangs, which must take well under P10's 5 s however long the lease. */
   private static final long MAX_RENEWAL_INTERVAL = Duration.ofSeconds(2).toNanos();
 
+  /** How long a renewal may take to show that a jump only mended the wall clock. */
+  private static final long CONFIRM_WITHIN = Timing.SECOND;
+
   private State state = State.JEOPARDY;
   private Duration granted;
   private long interval;
   private long renewAt;
   private long safeUntil;
-  private long giveUpAt; // a steady time
+  // These are steady times.
+  private long safeUnlessJumped;
+  private long confirmBy = Clock.NEVER; // once a jump has used up the lease
+  private long period; // of the lease and the grace period
+  private long graceUntil;
+  private long giveUpAt;
   private long serial;
   private long lapses;
 
@@ -33,9 +41,39 @@ final class LeaseTimer {
 
   /** Takes the answer to a KeepAlive. A lapse counts even if nobody looked meanwhile. */
   void renew(Moment now, Moment sent, Json terms) {
-    if (!at(now).state().isFinal()) {
+    if (doubtLeft(now) > 0 || !at(now).state().isFinal()) {
       take(sent, terms);
     }
+    if (now.now() < safeUntil) {
+      confirmBy = Clock.NEVER;
+    }
+  }
+
+  /**
+   * Returns for how long a question about the lease should wait for a renewal, because only a jump of the wall clock has used
+   * it up. Most jumps only mend that clock, and jeopardy would make a leader step down.
+   */
+  long doubtLeft(Moment now) {
+    if (state != State.SAFE || now.now() < safeUntil) {
+      return 0;
+    }
+    confirmBy = Math.min(confirmBy, now.steady() + CONFIRM_WITHIN);
+    return Math.max(Math.min(confirmBy, safeUnlessJumped) - now.steady(), 0);
+  }
+
+  /** Puts off the end of a session in jeopardy, to at most twice its period from the last renewal. A sign grants nothing (L6). */
+  void noteSignOfLife(Moment now) {
+    if (isInJeopardy(now)) {
+      giveUpAt = Math.max(giveUpAt, Math.min(now.steady(), graceUntil) + period);
+    }
+  }
+
+  boolean isInJeopardy(Moment now) {
+    return doubtLeft(now) == 0 && at(now).state() == State.JEOPARDY;
+  }
+
+  boolean hasEnded(Moment now) {
+    return doubtLeft(now) == 0 && at(now).state().isFinal();
   }
 
   // We count from the send, since we cannot know how long the answer travelled.
@@ -44,8 +82,12 @@ final class LeaseTimer {
     granted = terms.duration("granted");
     interval = Math.min(terms.duration("renew").toNanos(), MAX_RENEWAL_INTERVAL);
     renewAt = sent.now() + interval;
-    safeUntil = Math.max(safeUntil, sent.now() + safe - safe / 10); // a time daemon may slow System.nanoTime by that much
-    giveUpAt = Math.max(giveUpAt, sent.steady() + terms.duration("giveUp").toNanos());
+    long trusted = safe - safe / 10; // a time daemon may slow System.nanoTime by that much
+    safeUntil = Math.max(safeUntil, sent.now() + trusted);
+    safeUnlessJumped = Math.max(safeUnlessJumped, sent.steady() + trusted);
+    period = terms.duration("giveUp").toNanos();
+    graceUntil = Math.max(graceUntil, sent.steady() + period);
+    giveUpAt = graceUntil;
     serial++;
   }
 

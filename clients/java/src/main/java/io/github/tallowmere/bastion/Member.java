@@ -4,6 +4,7 @@ import java.lang.System.Logger.Level;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 
 /** An address in a {@link Group}. If its session expires, it joins again in the client's next. */
 public final class Member implements AutoCloseable {
@@ -34,7 +35,10 @@ public final class Member implements AutoCloseable {
       throw e;
     }
     synchronized (member) {
-      member.keeping = Threads.start(member::keep);
+      member.keeping = Threads.start(() -> {
+        Threads.persist("member", member::keep);
+        return null;
+      });
     }
     return member;
   }
@@ -58,24 +62,29 @@ public final class Member implements AutoCloseable {
     }
   }
 
-  private Void keep() throws InterruptedException {
-    while (true) {
-      var present = client.awaitSession();
-      var lease = present.lease();
+  private void keep() throws InterruptedException {
+    for (String complaint = null; !client.isFinished(); ) {
       try {
+        var present = client.awaitSession();
+        var lease = present.lease();
         if (!isJoined()) {
           joinIn(present, Clock.NEVER);
         }
+        complaint = null;
+        present.awaitChange(lease);
       } catch (BastionException e) {
-        Threads.log(Level.WARNING, address + " has yet to join " + dir + " again: " + e);
+        if (e.kind() != BastionException.Kind.CLOSED && !e.toString().equals(complaint)) {
+          complaint = e.toString();
+          Threads.log(Level.WARNING, address + " has yet to join " + dir + " again: " + e);
+        }
+        TimeUnit.NANOSECONDS.sleep(Timing.jitter(2 * Timing.SECOND));
       }
-      present.awaitChange(lease);
     }
   }
 
   /** Returns whether the address has joined in a session that has not ended. */
   public synchronized boolean isJoined() {
-    return joined && !left && !session.lease().state().isFinal();
+    return joined && !left && !session.hasEnded();
   }
 
   /**

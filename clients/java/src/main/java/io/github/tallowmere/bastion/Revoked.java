@@ -68,7 +68,7 @@ final class Revoked {
     return new BigInteger(number.replaceAll("^0x|[:-]", ""), 16);
   }
 
-  private static boolean isUnique(BigInteger serial) {
+  static boolean isUnique(BigInteger serial) {
     return serial.toString(16).length() >= UNIQUE_DIGITS;
   }
 }

@@ -1,86 +1,131 @@
 package io.github.tallowmere.bastion;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.github.tallowmere.bastion.BastionException.Kind;
-import io.github.tallowmere.bastion.LeaseTimer.Moment;
-import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.security.cert.CertificateException;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
-import javax.net.ssl.SSLException;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
-/** The addresses of a cell, and what one attempt at one of them comes to. {@link Call} chooses among them. */
+/** The servers that a client's addresses lead to, and what all its calls share. {@link Call} chooses among them. */
 final class Servers {
-  enum Verdict {
-    /** The cell has answered, perhaps with an error. */
-    ANSWERED,
-    /** This server may answer later. */
-    FAILED,
-    /** This server will not serve us, or we do not trust it. */
-    REFUSED
-  }
+  static final String PROCEDURES = "/bastion.v1.Bastion/";
 
-  /** What an attempt came to. It has a reply or an error. */
-  record Outcome(int server, Verdict verdict, Moment sent, String cellId, Json reply, BastionException error) {}
+  /** A GET of this opens nothing, and needs no master. Its answer says which cell the server is of. */
+  static final String GREETING = PROCEDURES + "Open";
 
-  /** In place of a method, asks only which cell a server is of. */
-  static final String GREETING = "a greeting";
+  /** A GET of this gets 200 from a server that has a master. */
+  static final String READINESS = "/readyz";
 
-  private static final String NO_CELL = "0".repeat(16);
-  private static final Set<Integer> REFUSALS = Set.of(400, 401, 403, 404, 405, 415, 421);
-
-  private final List<String> bases = new ArrayList<>();
   final String named; // by the application, or null
-  final boolean hasAgent; // which is then server 0
-  final Http http;
+  final Trust trust;
+  final Network network = new Network();
+  final Budget budget = new Budget();
+  final Signs signs = new Signs(this);
+  final Lookout lookout = new Lookout(this);
+  private final List<Address> given = new ArrayList<>(); // the agent first
+  private final AtomicLong seen = new AtomicLong(); // the highest revision (R2)
+  private volatile List<Server> all = List.of();
 
-  /** The server that answered last. */
-  volatile int preferred;
+  /** The server that last gave a lease. Renewals and calls that wait begin there. */
+  volatile Server renewer;
+
+  /** The server at which other calls begin. */
+  volatile Server preferred;
+
+  /** The refusal of a cell that has gone back in time, unless there has been a lease since. */
+  volatile BastionException wentBack;
 
   private volatile String cellId; // of our first session's cell, to which we keep (P13)
 
-  Servers(String cell, String agent, Http http, boolean secure) {
+  Servers(String cell, String agent, Trust trust) {
     int at = cell.indexOf('@');
     this.named = at < 0 ? null : cell.substring(0, at).strip();
-    this.http = http;
-    if (named != null && !named.matches("[!-~]+")) {
+    this.trust = trust;
+    if (named != null && !named.matches("[!-~]{1,1000}")) {
       throw new BastionException(Kind.INVALID, "give the cell's name or id before the @ in \"" + cell + "\"");
     }
     for (String address : cell.substring(at + 1).split("[,\\s]+")) {
       if (!address.isEmpty()) {
-        bases.add(base(secure ? "https" : "http", address));
+        given.add(new Address(address, false));
       }
     }
-    Collections.shuffle(bases); // so that a fleet spreads itself
-    hasAgent = agent != null;
-    if (hasAgent) {
-      bases.add(0, base("http", agent));
+    Collections.shuffle(given); // so that a fleet spreads itself
+    if (agent != null) {
+      given.add(0, new Address(agent, true));
     }
-    if (bases.isEmpty()) {
+    if (given.isEmpty()) {
       throw new BastionException(Kind.INVALID, "give the --http addresses of some replicas or proxies, as HOST:PORT,HOST:PORT");
     }
+    gather();
   }
 
-  private static String base(String scheme, String address) {
-    try {
-      var uri = URI.create(scheme + "://" + address);
-      if (address.equals(uri.getHost() + ":" + uri.getPort()) && uri.getPort() > 0 && uri.getPort() < 1 << 16) {
-        return uri.toString();
+  /** Makes a server of each IP address. The one that renews stays, though its name may no longer lead to it. */
+  private synchronized void gather() {
+    var before = new HashMap<InetSocketAddress, Server>();
+    all.forEach(server -> before.put(server.address, server));
+    var now = new LinkedHashMap<InetSocketAddress, Server>();
+    for (var address : given) {
+      boolean isSecure = !address.isAgent && trust.context() != null;
+      for (var ip : address.known()) {
+        now.putIfAbsent(ip, before.containsKey(ip) ? before.get(ip) : new Server(this, address.host, ip, isSecure));
       }
-    } catch (IllegalArgumentException e) {
-      // It gets the same advice.
     }
-    throw new BastionException(Kind.INVALID, "\"" + address + "\" is not HOST:PORT");
+    if (renewer != null) {
+      now.putIfAbsent(renewer.address, renewer);
+    }
+    all = List.copyOf(now.values());
+    if (cellId != null && !before.keySet().containsAll(now.keySet())) {
+      lookout.lookSoon();
+    }
   }
 
-  int count() {
-    return bases.size();
+  List<Server> all() {
+    return all;
+  }
+
+  List<Address> given() {
+    return given;
+  }
+
+  /** Looks up, in the background, each name whose last look-up is older than this. */
+  void refreshNames(long maxAge) {
+    given.forEach(address -> address.refresh(maxAge, this::gather));
+  }
+
+  /** Waits until every name has been looked up once, and returns false if the time comes first. */
+  boolean awaitNames(long until) throws InterruptedException {
+    refreshNames(Timing.SECOND);
+    while (!given.stream().allMatch(address -> address.isLiteral() || address.hasBeenLookedUp())) {
+      if (Clock.SYSTEM.steady() >= until) {
+        return false;
+      }
+      TimeUnit.NANOSECONDS.sleep(Timing.FIRST_PAUSE / 5);
+    }
+    return true;
+  }
+
+  long longestRoundTrip() {
+    return all.stream().mapToLong(server -> server.roundTrip).max().orElse(0);
+  }
+
+  /** Returns the agent, or null. Of the addresses of its name, one that has served us comes first. */
+  Server agent() {
+    var ips = given.get(0).isAgent ? given.get(0).known() : List.of();
+    return all.stream().filter(server -> ips.contains(server.address)).reduce((a, b) -> b.servedAt > a.servedAt ? b : a).orElse(null);
+  }
+
+  /** Notes the server that has given a lease. */
+  void noteRenewer(Server server) {
+    if (server != renewer || server == agent()) {
+      preferred = server;
+    }
+    renewer = server;
+    wentBack = null;
   }
 
   void keepTo(String id) {
@@ -89,97 +134,28 @@ final class Servers {
     }
   }
 
-  String address(int server) {
-    return bases.get(server);
+  String cellId() {
+    return cellId;
   }
 
-  Outcome attempt(int server, String method, byte[] body) throws InterruptedException {
-    String wanted = cellId == null ? named : cellId;
-    if (method.equals(GREETING)) {
-      return greet(server, wanted);
-    }
-    return send(server, wanted, request(server, method).header("Content-Type", "application/json").POST(HttpRequest.BodyPublishers.ofByteArray(body)));
+  /** Returns the name or id that a server must answer to, or null. */
+  String wanted() {
+    return cellId == null ? named : cellId;
   }
 
-  /** Is answered by any server of a cell that has this name or id, or of any cell if it is null. It needs no master. */
-  Outcome greet(int server, String wanted) throws InterruptedException {
-    return send(server, wanted, request(server, "Open").GET()); // which opens nothing
+  void noteSeen(long revision) {
+    seen.accumulateAndGet(revision, Math::max);
   }
 
-  private HttpRequest.Builder request(int server, String method) {
-    return HttpRequest.newBuilder(URI.create(bases.get(server) + "/bastion.v1.Bastion/" + method));
+  /** Returns a GET that any server of a cell with this name or id answers, or any at all if that is null. */
+  Exchange.Request get(String path, String wanted) {
+    return new Exchange.Request(path, wanted == null ? Map.of() : Map.of("bastion-cell", wanted), null, false);
   }
 
-  private Outcome send(int server, String wanted, HttpRequest.Builder request) throws InterruptedException {
-    if (wanted != null) {
-      request.header("Bastion-Cell", wanted);
-    }
-    var sent = Moment.read();
-    try {
-      return judge(server, sent, http.send(request.build()));
-    } catch (IOException | RuntimeException e) {
-      boolean untrusted = isAboutCertificates(e);
-      return failure(server, untrusted ? Verdict.REFUSED : Verdict.FAILED, untrusted ? Kind.PERMISSION : Kind.UNAVAILABLE, e.toString());
-    }
-  }
-
-  private static boolean isAboutCertificates(Throwable e) {
-    boolean isAlert = e instanceof SSLException && String.valueOf(e.getMessage()).matches(".*(certificate|unknown_ca|plaintext connection).*");
-    return isAlert || e instanceof CertificateException || e.getCause() != null && isAboutCertificates(e.getCause());
-  }
-
-  private Outcome judge(int server, Moment sent, HttpResponse<byte[]> response) {
-    var headers = response.headers();
-    String body = new String(response.body(), UTF_8);
-    String id = headers.firstValue("Bastion-Cell-Id").orElse(null);
-    if (NO_CELL.equals(id)) {
-      return failure(server, Verdict.FAILED, Kind.UNAVAILABLE, "it cannot say of which cell it is");
-    }
-    if (id != null && cellId != null && !id.equals(cellId)) { // a restored cell accepts its original's id
-      return failure(server, Verdict.REFUSED, Kind.INVALID, "it is of cell " + id + ", and not of " + cellId + "; after a restore, connect again");
-    }
-    boolean isGreeting = response.request().method().equals("GET");
-    if (isGreeting && id != null) {
-      return new Outcome(server, Verdict.ANSWERED, sent, id, null, null);
-    }
-    // An earlier release gives no id, and might be of a restored cell. A request can be refused before it gets one.
-    boolean isOfCell = response.statusCode() == (isGreeting ? 405 : 200) || headers.firstValue("Bastion-Error").isPresent();
-    if (id == null && isOfCell) {
-      return failure(server, Verdict.REFUSED, Kind.INVALID, "it does not say of which cell it is; upgrade it, or call through an agent");
-    }
-    if (response.statusCode() == 200 && !isGreeting) {
-      return new Outcome(server, Verdict.ANSWERED, sent, id, Json.parse(body), null);
-    }
-    var error = body.startsWith("{") ? Json.parse(body) : new Json().with("message", body.strip());
-    String code = error.text("code");
-    String message = error.text("message");
-    Kind kind = kindOf(headers.firstValue("Bastion-Error").orElse(""), code);
-    if (kind != null && !code.equals("unavailable")) {
-      boolean inDoubt = kind == Kind.UNKNOWN_OUTCOME || headers.firstValue("Bastion-Outcome").isPresent();
-      return new Outcome(server, Verdict.ANSWERED, sent, id, null, new BastionException(kind, message, null, inDoubt));
-    }
-    int status = response.statusCode();
-    if (REFUSALS.contains(status)) {
-      return failure(server, Verdict.REFUSED, status == 401 || status == 403 ? Kind.PERMISSION : Kind.INVALID, message);
-    }
-    return failure(server, Verdict.FAILED, Kind.UNAVAILABLE, message);
-  }
-
-  /** Returns null if the error is not the cell's answer. */
-  private static Kind kindOf(String name, String code) {
-    for (var kind : Kind.values()) {
-      if (kind.name().equals(name)) {
-        return kind;
-      }
-    }
-    return switch (code) { // a request that could not be decoded
-      case "invalid_argument" -> Kind.INVALID;
-      case "resource_exhausted" -> Kind.TOO_LARGE;
-      default -> null;
-    };
-  }
-
-  private Outcome failure(int server, Verdict verdict, Kind kind, String message) {
-    return new Outcome(server, verdict, null, null, null, new BastionException(kind, bases.get(server) + ": " + message));
+  Exchange.Request post(String method, byte[] body, boolean waits) {
+    var headers = new HashMap<>(get(method, wanted()).headers());
+    headers.put("content-type", "application/json");
+    headers.put(Outcome.SEEN, Long.toString(seen.get()));
+    return new Exchange.Request(PROCEDURES + method, headers, body, waits);
   }
 }

@@ -15,19 +15,25 @@ import java.util.concurrent.TimeUnit;
  * Once it has expired all that it held is lost, and {@link Client#session} gives the next.
  */
 public final class Session {
+  private static final int MAX_RELEASES = 32; // under way at once
+  private static final long NAME_LIFETIME = 30 * Timing.SECOND;
+
   private final Servers servers;
   private final long secret;
   private final long id;
   private final LeaseTimer timer; // guards itself, and is notified of each change
   private final Tickets tickets = new Tickets();
+  private final Workers releases = new Workers(MAX_RELEASES);
+  private volatile boolean isEndConfirmed; // by the cell
   final Duration timeout;
 
-  Session(Servers servers, Servers.Outcome opened, Duration timeout) {
+  Session(Servers servers, Outcome opened, Duration timeout) {
     this.servers = servers;
     this.secret = opened.reply().unsigned("secret");
     this.id = opened.reply().unsigned("id");
     this.timer = new LeaseTimer(opened.sent(), opened.reply().object("lease"));
     this.timeout = timeout;
+    servers.signs.noteLease(this, lease().granted());
   }
 
   /** Returns the number by which the cell's commands name this session. */
@@ -35,10 +41,39 @@ public final class Session {
     return id;
   }
 
-  /** Returns where the session stands. It reads the clock, so it is right at the first call after a pause. */
+  /**
+   * Returns where the session stands. It reads the clock, so it is right at the first call after a pause.
+   * If a jump of the wall clock has used up the lease, it first waits for the cell's word, for a second at most.
+   */
   public Lease lease() {
     synchronized (timer) {
-      return timer.at(Moment.read());
+      var now = Moment.read();
+      for (long doubt = timer.doubtLeft(now); doubt > 0; doubt = timer.doubtLeft(now)) {
+        long limit = doubt;
+        Threads.closing(() -> TimeUnit.NANOSECONDS.timedWait(timer, limit));
+        now = Moment.read();
+      }
+      return timer.at(now);
+    }
+  }
+
+  // Unlike lease, these never wait, so a renewal may ask them.
+
+  boolean hasEnded() {
+    synchronized (timer) {
+      return timer.hasEnded(Moment.read());
+    }
+  }
+
+  boolean isInJeopardy() {
+    synchronized (timer) {
+      return timer.isInJeopardy(Moment.read());
+    }
+  }
+
+  void noteSignOfLife() {
+    synchronized (timer) {
+      timer.noteSignOfLife(Moment.read());
     }
   }
 
@@ -84,34 +119,40 @@ public final class Session {
     try {
       var grant = change("Acquire", request, ticket, options.queues, deadline);
       return new Lock(this, ticket.number(), Sequencer.parse(grant.text("sequencer")));
-    } catch (InterruptedException e) {
-      release(ticket.number());
-      throw e;
     } catch (BastionException e) {
       if (e.outcomeUnknown()) {
         release(ticket.number());
       }
       boolean isLate = e.kind() == Kind.UNKNOWN_OUTCOME && Clock.SYSTEM.steady() >= deadline;
       throw isLate ? new BastionException(Kind.UNAVAILABLE, "the lock of " + path + " was not granted in time", e, true) : e;
+    } catch (InterruptedException | RuntimeException | Error e) {
+      release(ticket.number());
+      throw e;
     }
   }
 
   /** Ends a claim, whether it is held, waiting or on its way. That goes on until it is done or the session ends. */
   Future<?> release(long claim) {
-    return Threads.start(() -> {
-      for (boolean inDoubt = false; ; ) {
-        try {
-          var ticket = tickets.take(Tickets.ALL_LANES, Clock.NEVER, this::checkOpen);
-          return change("Release", new Json().with("claim", claim), ticket, false, Clock.NEVER);
-        } catch (BastionException e) {
-          inDoubt |= e.outcomeUnknown();
-          if (lease().state().isFinal()) {
-            throw inDoubt ? e.inDoubt() : e;
-          }
-          awaitChange(lease()); // or the session would keep a lock that nobody knows of
-        }
-      }
+    return releases.start(() -> {
+      Threads.persist("release", () -> releaseNow(claim));
+      return null;
     });
+  }
+
+  private void releaseNow(long claim) throws InterruptedException {
+    for (boolean inDoubt = false; ; ) {
+      try {
+        var ticket = tickets.take(Tickets.ALL_LANES, Clock.NEVER, this::checkOpen);
+        change("Release", new Json().with("claim", claim), ticket, false, Clock.NEVER);
+        return;
+      } catch (BastionException e) {
+        inDoubt |= e.outcomeUnknown();
+        if (hasEnded()) {
+          throw inDoubt ? e.inDoubt() : e;
+        }
+        awaitChange(lease()); // or the session would keep a lock that nobody knows of
+      }
+    }
   }
 
   private Json change(String method, Json request, Ticket ticket, boolean waits, long deadline) throws InterruptedException {
@@ -134,9 +175,8 @@ public final class Session {
   }
 
   void checkOpen() {
-    var state = lease().state();
-    if (state.isFinal()) {
-      throw errorOf(state);
+    if (hasEnded()) {
+      throw errorOf(lease().state());
     }
   }
 
@@ -151,7 +191,7 @@ public final class Session {
 
   /** Renews the session until it ends. */
   void keepAlive() throws InterruptedException {
-    while (!lease().state().isFinal()) {
+    while (!hasEnded()) {
       long patience;
       synchronized (timer) {
         long early = timer.renewAt() - Clock.SYSTEM.now();
@@ -164,19 +204,24 @@ public final class Session {
       try {
         renew(new Call(servers, "KeepAlive", new Json().with("session", secret)).renewing(patience).run(Clock.NEVER, this::checkOpen));
       } catch (BastionException e) {
+        isEndConfirmed |= e.kind() == Kind.EXPIRED && !hasEnded(); // or else the error may be our own
         endIfExpired(e);
-        TimeUnit.NANOSECONDS.sleep(lease().state().isFinal() ? 0 : patience);
+        TimeUnit.NANOSECONDS.sleep(hasEnded() ? 0 : patience);
       }
+      servers.refreshNames(NAME_LIFETIME);
     }
   }
 
-  private void renew(Servers.Outcome renewal) {
+  private void renew(Outcome renewal) {
+    boolean wasInJeopardy;
     synchronized (timer) {
-      if (lease().state() == State.JEOPARDY) {
-        Threads.log(Level.WARNING, "session " + id + " was in jeopardy, and has been renewed");
-      }
+      wasInJeopardy = isInJeopardy();
       timer.renew(Moment.read(), renewal.sent(), renewal.reply());
       timer.notifyAll();
+    }
+    servers.signs.noteLease(this, renewal.reply().duration("granted"));
+    if (wasInJeopardy) {
+      Threads.log(Level.WARNING, "session " + id + " was in jeopardy, and has been renewed");
     }
   }
 
@@ -193,12 +238,13 @@ public final class Session {
     }
   }
 
-  /** Stops acting as a holder, and only then tells the cell (L4). */
-  void close(long deadline) throws InterruptedException {
-    boolean wasOpen = !lease().state().isFinal();
-    end(State.CLOSED);
-    if (wasOpen) {
-      new Call(servers, "Close", new Json().with("session", secret)).run(deadline, () -> {});
-    }
+  boolean isEndConfirmed() {
+    return isEndConfirmed;
+  }
+
+  /** Closes a session that has ended here, and that the cell may still have. */
+  void tellCellOfEnd(long deadline) throws InterruptedException {
+    new Call(servers, "Close", new Json().with("session", secret)).closing().run(deadline, () -> {});
+    isEndConfirmed = true;
   }
 }

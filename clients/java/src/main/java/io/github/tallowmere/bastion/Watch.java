@@ -63,7 +63,9 @@ public final class Watch<T> {
       while (true) {
         var before = told;
         var request = new Json().with("path", path).with("children", children).with("known", before == null ? null : before.version());
-        told = reader.read(client.call("Poll", request).waiting(before != null).run(deadline, this::checkInTouch).reply());
+        var node = client.call("Poll", request).waiting(before != null).run(deadline, this::checkInTouch).reply();
+        client.checkCellHasOurPast();
+        told = reader.read(node);
         toldOfJeopardy = false;
         if (before == null || !(skipsEqualStates ? told.state().equals(before.state()) : told.version() == before.version())) {
           return told.state();

@@ -181,6 +181,21 @@ final class CellChecks {
     fails(Kind.INVALID, () -> Client.builder("other@" + cell).certs(certs.resolve("admin")).connect());
   }
 
+  void testCertificateThatCannotWorkIsNotTakenUp() throws Exception {
+    var own = Files.createDirectory(certs.resolve("renewed"));
+    for (String file : List.of("ca.crt", "tls.crt", "tls.key")) {
+      Files.copy(certs.resolve("admin").resolve(file), own.resolve(file));
+    }
+    try (var wary = connect("renewed")) {
+      for (String file : List.of("tls.crt", "tls.key")) {
+        Files.write(own.resolve(file), Files.readAllBytes(certs.resolve("foreign").resolve(file)));
+      }
+      Thread.sleep(3000);
+      wary.stat("/");
+      equal(fails(Kind.PERMISSION, () -> connect("renewed")).getMessage().contains("tls.crt does not pass under ca.crt"), true);
+    }
+  }
+
   void testServersThatAreRevokedLaterAreRefused() throws Exception {
     var own = Files.createDirectory(certs.resolve("copy"));
     for (String file : List.of("ca.crt", "tls.crt", "tls.key")) {

@@ -2,6 +2,7 @@ package io.github.tallowmere.bastion;
 
 import static io.github.tallowmere.bastion.Expect.LONG;
 import static io.github.tallowmere.bastion.Expect.equal;
+import static io.github.tallowmere.bastion.Expect.eventually;
 import static io.github.tallowmere.bastion.Expect.fails;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -34,10 +35,11 @@ final class CensusChecks {
   }
 
   private static String taken(String cell, int first, long turn, Duration timeout) throws InterruptedException {
-    var servers = new Servers(cell, null, new Http(null), false);
-    servers.preferred = first;
+    var servers = new Servers(cell, null, new Trust(null));
+    servers.network.start();
+    servers.noteRenewer(servers.all().get(first));
     new Census(servers, turn, Clock.after(timeout)).chooseCell();
-    servers.preferred = first;
+    servers.noteRenewer(servers.all().get(first));
     var read = new Call(servers, "Read", new Json().with("path", "/which")).run(Clock.after(LONG), () -> {});
     return new String(read.reply().bytes("contents"), UTF_8);
   }
@@ -68,6 +70,39 @@ final class CensusChecks {
     wantTaken(id + "@" + old + "," + stranger, "old");
     wantRefused(old + "," + stranger, "lead to both");
     wantTaken(name + "@" + old + "," + stranger, "old");
+  }
+
+  void testRestorationThatPausesIsStillTaken() throws Exception {
+    try (var relay = new Relay(restored)) {
+      relay.stalls = true;
+      var client = Threads.start(() -> Client.builder(id + "@" + old + "," + relay.address()).timeout(LONG).connect());
+      eventually(() -> relay.accepted.get() > 0);
+      Thread.sleep(1500);
+      relay.stalls = false;
+      eventually(() -> readsOrLeaves(client.get(), "restored")); // on a starved machine it may be found only afterwards
+    }
+  }
+
+  private static boolean readsOrLeaves(Client client, String want) throws InterruptedException {
+    try {
+      return client.read("/which").text().equals(want);
+    } catch (BastionException e) {
+      return e.kind() == Kind.INVALID && e.getMessage().contains("has been restored as");
+    }
+  }
+
+  void testCellIsLeftOnceItsRestorationAnswers() throws Exception {
+    try (var relay = new Relay(restored)) {
+      relay.hangsUp = true;
+      var client = Client.builder(id + "@" + old + "," + relay.address()).timeout(LONG).connect();
+      var lock = client.session().lock("/which", LockOptions.EXCLUSIVE);
+      equal(client.read("/which").text(), "old");
+      relay.hangsUp = false;
+      eventually(() -> !lock.isHeld());
+      fails(Kind.EXPIRED, lock::check);
+      equal(fails(Kind.INVALID, client::session).getMessage().contains("has been restored as"), true);
+      fails(Kind.INVALID, () -> client.read("/which"));
+    }
   }
 
   void testHungAddressHasItsWholeTurnAndNoMore() throws Exception {

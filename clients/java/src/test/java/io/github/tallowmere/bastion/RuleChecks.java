@@ -9,13 +9,16 @@ import com.sun.net.httpserver.HttpServer;
 import io.github.tallowmere.bastion.BastionException.Kind;
 import io.github.tallowmere.bastion.Lease.State;
 import io.github.tallowmere.bastion.LeaseTimer.Moment;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -105,7 +108,8 @@ final class RuleChecks {
     var server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
     server.createContext("/", exchange -> calls.incrementAndGet());
     server.start();
-    var servers = new Servers("", "127.0.0.1:" + server.getAddress().getPort(), new Http(null), false);
+    var servers = new Servers("", "127.0.0.1:" + server.getAddress().getPort(), new Trust(null));
+    servers.network.start();
     var renewal = new Call(servers, "KeepAlive", new Json()).renewing(SECOND / 10);
     fails(Kind.UNAVAILABLE, () -> renewal.run(Clock.after(Duration.ofSeconds(1)), () -> {}));
     equal(calls.get() <= 1, true);
@@ -135,6 +139,54 @@ final class RuleChecks {
     equal(clock.now(), 0L);
     wall.addAndGet(100 * SECOND);
     equal(timer.at(new Moment(clock.now(), clock.steady())).state(), State.JEOPARDY);
+  }
+
+  void testJumpOfTheWallClockWaitsASecondForTheCell() {
+    var mended = new LeaseTimer(at(0), TERMS);
+    var slept = new LeaseTimer(at(0), TERMS);
+    for (var timer : List.of(mended, slept)) {
+      timer.at(at(1));
+      equal(timer.doubtLeft(new Moment(101 * SECOND, SECOND)), SECOND);
+      timer.renew(new Moment(101 * SECOND, SECOND), at(1), TERMS); // which was asked for before the jump
+      equal(timer.doubtLeft(new Moment(101 * SECOND, SECOND)), SECOND);
+    }
+    mended.renew(new Moment(101 * SECOND, SECOND), new Moment(101 * SECOND, SECOND), TERMS);
+    var later = new Moment(102 * SECOND, 2 * SECOND);
+    equal(List.of(mended.doubtLeft(later), mended.at(later).state(), mended.at(later).lapses()), List.of(0L, State.SAFE, 0L));
+    equal(List.of(slept.doubtLeft(later), slept.at(later).state()), List.of(0L, State.JEOPARDY));
+    equal(mended.doubtLeft(new Moment(110 * SECOND, 10 * SECOND)), 0L); // it has truly run out
+  }
+
+  void testSignsOfLifeCountOnlyInJeopardyAndForOnePeriodMore() {
+    for (long[] signsAndEnd : new long[][] {{5, 5, 55}, {20, 20, 75}, {50, 100, 110}, {56, 56, 56}}) {
+      var timer = new LeaseTimer(at(0), TERMS);
+      timer.noteSignOfLife(at(signsAndEnd[0]));
+      timer.noteSignOfLife(at(signsAndEnd[1]));
+      equal(timer.at(at(signsAndEnd[2] - 1)).state(), signsAndEnd[0] < 55 ? State.JEOPARDY : State.EXPIRED);
+      equal(timer.at(at(signsAndEnd[2])).state(), State.EXPIRED);
+    }
+  }
+
+  void testLastingTaskOutlivesAnError() throws Exception {
+    var runs = new AtomicLong();
+    Threads.startOwn("test", () -> {
+      if (runs.incrementAndGet() == 1) {
+        throw new OutOfMemoryError("unable to create native thread");
+      }
+    }).join();
+    equal(runs.get(), 2L);
+  }
+
+  // The coded strings are from the examples of RFC 7541.
+  void testHpack() throws Exception {
+    String block = "488264025885aec3771a4b" + "0088" + "25a849e95ba97d7f" + "89" + "25a849e95bb8e8b4bf";
+    var headers = Hpack.decode(ByteBuffer.wrap(HexFormat.of().parseHex(block)));
+    equal(List.of(headers.get(":status"), headers.get("custom-key")), List.of("302", "custom-value"));
+    for (int length : new int[] {0, 126, 127, 254, 255, 1000}) {
+      var encoded = new ByteArrayOutputStream();
+      Hpack.encode(encoded, "a", "x".repeat(length));
+      equal(Hpack.decode(ByteBuffer.wrap(encoded.toByteArray())).get("a"), "x".repeat(length));
+    }
   }
 
   void testJson() {
