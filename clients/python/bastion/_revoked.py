@@ -8,6 +8,7 @@ import unicodedata
 from typing import NamedTuple
 
 _UNIQUE_DIGITS = 13
+_SPARSE_DIGITS = 7
 _MAX_SERIAL_DIGITS = 50
 _LOWER = str.maketrans(string.ascii_uppercase, string.ascii_lowercase)
 _JOINERS = ("and", "&", "+", "/", "to", "through", "-", "\u2013", "")  # the last is what is left of dots
@@ -56,7 +57,7 @@ class Revocation(NamedTuple):
     serial: int
     kind: Kind = Kind.ANY
     issuer: str = ""  # a common name or a key's identifier, in lower case
-    holder: str = ""  # CELL/ROLE/NAME
+    holder: str = ""  # a name, in lower case
 
     def names(self, issuer: Issuer, holder: str | None) -> bool:
         """Report whether this is about a certificate that has its serial number. An authority's has no holder."""
@@ -64,7 +65,11 @@ class Revocation(NamedTuple):
             return False
         if holder is None:
             return Kind.AUTHORITY in self.kind and (_is_unique(self.serial) or bool(self.issuer))
-        return _kind_of(holder) in self.kind and self.holder in ("", holder)
+        return _kind_of(holder) in self.kind and self.holder in ("", _name_of(holder))
+
+
+def _name_of(holder: str) -> str:
+    return holder.rpartition("/")[2].translate(_LOWER)
 
 
 def _kind_of(holder: str) -> Kind:
@@ -102,8 +107,7 @@ def _add_line(revoked: set[Revocation], line: str, authorities: Authorities) -> 
         raise ValueError("that is too long for a serial number; a fingerprint will not do")
     if _is_unique(serial):
         numbers = [first, *itertools.takewhile(_is_unique_number, rest)]
-        readings = [*map(_value, numbers), *(int(number) for number in numbers if number.isdigit())]
-        revoked.update(Revocation(reading) for reading in readings if _is_unique(reading))
+        revoked.update(Revocation(reading) for number in numbers for reading in (_value(number), *_in_decimal(number)))
         _refuse_other_serials(first, rest[len(numbers) - 1 :])
         return
 
@@ -112,6 +116,8 @@ def _add_line(revoked: set[Revocation], line: str, authorities: Authorities) -> 
         holder = _holder(line) if rest and rest[0].startswith("bastion:") else ""
         issuer = _issuer(line)
     finally:
+        for decimal in _in_decimal(first):
+            _add_short(revoked, decimal, issuer, holder, authorities)  # only the documented reading can have a line refused
         refusal = _add_short(revoked, serial, issuer, holder, authorities)
     if refusal:
         raise ValueError(refusal)
@@ -135,7 +141,7 @@ def _add_short(revoked: set[Revocation], serial: int, issuer: str, holder: str, 
     if issuer:
         revoked.add(Revocation(serial, meant | Kind.HOLDER, issuer=issuer))
     if holder and not is_known:
-        revoked.add(Revocation(serial, meant, holder=holder))
+        revoked.add(Revocation(serial, Kind.HOLDER if issuer else meant, holder=_name_of(holder)))
     if refusal and meant != Kind.SERVER:
         revoked.add(Revocation(serial, Kind.CLIENT))
     return refusal
@@ -152,6 +158,12 @@ def _serial_and_words(line: str) -> list[str]:
 
 def _value(number: str) -> int:
     return int(number.replace(":", "").replace("-", ""), 16)
+
+
+def _in_decimal(number: str) -> list[int]:
+    """Return a number's other reading, if the wrong one of the two would name no certificate."""
+    digits = number.lstrip("0")
+    return [int(digits)] if digits.isdigit() and len(digits) >= _SPARSE_DIGITS else []
 
 
 def _is_unique(serial: int) -> bool:

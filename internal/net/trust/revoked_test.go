@@ -9,6 +9,7 @@ import (
 	"crypto/x509/pkix"
 	"encoding/json"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/big"
@@ -20,6 +21,7 @@ import (
 	"time"
 
 	"github.com/tallowmere/bastion/internal/test/expect"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 // issuerCases are authorities that count their serial numbers, and files that revoke some. Python's test_credentials.py runs them too.
@@ -111,4 +113,23 @@ func TestAServerSaysWhichLinesMayDoLessThanWasMeant(t *testing.T) {
 func TestAnAuthorityKeepsLinesAboutOtherIssuers(t *testing.T) {
 	revoked := expect.That(ParseRevoked("1000 issuer=another\n7d3f09a1c25b48e6")).OK(t)
 	expect.Equal(t, revoked.Has("7d3f09a1c25b48e6"), true)
+}
+
+// Each of these could as well be a right line about another certificate.
+func TestKnownIssueASlipThatLooksRightRevokesNothing(t *testing.T) {
+	all := newIssuerCases(t)
+	for _, line := range []string{"1003 bastion://prod/client/carl issuer=clents", "4099 carol's, in decimal"} {
+		t.Run(line, func(t *testing.T) {
+			b, err := parseBundle(all.directory(t, "r1", []string{"root"}, line))
+			if err == nil {
+				_, err = b.admit(all.chains["carol"])
+			}
+			knownbug.Expect(t, func() error {
+				if err == nil {
+					return errors.New("the line is taken, and carol is admitted")
+				}
+				return nil
+			})
+		})
+	}
 }

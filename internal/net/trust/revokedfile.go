@@ -17,6 +17,10 @@ import (
 // maxSerialDigits allows for authorities that pass the standard's 20 bytes, but not for a fingerprint in SHA-256.
 const maxSerialDigits = 50
 
+// sparseDigits is the length from which a number with no letters is taken in both bases. The two readings
+// are then millions apart, so an authority that has counted to one has not used the other.
+const sparseDigits = 7
+
 var (
 	lineEnds   = strings.NewReplacer("\r\n", "\n", "\r", "\n")
 	separators = strings.NewReplacer(":", "", "-", "")
@@ -102,6 +106,9 @@ func (r Revocations) addLine(line string, known authorities) error {
 	}
 
 	named, err := issuerAndHolder(line)
+	if decimal, ok := inDecimal(first); ok {
+		_ = r.addShort(decimal, named.issuer, named.holder, known) // only the documented reading can have a line refused
+	}
 	if err := cmp.Or(err, r.addShort(serial, named.issuer, named.holder, known)); err != nil {
 		return err
 	}
@@ -134,12 +141,20 @@ func isUniqueNumber(word string) bool {
 	return hexNumber.MatchString(word) && isUnique(canonical(word))
 }
 
-// addUnique takes a long number that has no letters in both bases. The wrong reading names no certificate.
 func (r Revocations) addUnique(number string) {
 	r.add(canonical(number), alone)
-	if n, ok := new(big.Int).SetString(number, 10); ok && isUnique(n.Text(16)) {
-		r.add(n.Text(16), alone)
+	if decimal, ok := inDecimal(number); ok {
+		r.add(decimal, alone)
 	}
+}
+
+// inDecimal returns a number's other reading, as Serial spells it, if the wrong one of the two would name no certificate.
+func inDecimal(number string) (serial string, ok bool) {
+	n, ok := new(big.Int).SetString(number, 10)
+	if !ok || len(canonical(number)) < sparseDigits {
+		return "", false
+	}
+	return n.Text(16), true
 }
 
 // refuseOtherSerials refuses a remark that may be meant to revoke something too. A host's name or a year may stand in one.
@@ -161,16 +176,22 @@ func refuseOtherSerials(first string, remark []string) error {
 	return nil
 }
 
+// A narrowing is what a line gives besides a short serial number.
+type narrowing struct {
+	issuer string
+	holder Identity
+}
+
 // issuerAndHolder returns what narrows a short serial number: a URI just after it, and an issuer at the end of the line.
-func issuerAndHolder(line string) (named revocation, _ error) {
+func issuerAndHolder(line string) (named narrowing, _ error) {
 	if words := serialAndWords(line); len(words) > 1 && strings.HasPrefix(words[1], scheme+":") {
 		parts := holderURI.FindStringSubmatch(line)
 		if parts == nil || parts[1] == "" {
-			return revocation{}, errors.New("a holder's URI is bastion://CELL/ROLE/NAME")
+			return narrowing{}, errors.New("a holder's URI is bastion://CELL/ROLE/NAME")
 		}
 		holder, err := NewIdentity(parts[1], parts[2], parts[3])
 		if err != nil {
-			return revocation{}, err
+			return narrowing{}, err
 		}
 		named.holder = holder
 	}

@@ -14,6 +14,9 @@ final class Revoked {
   /** A number of so many digits in hex was drawn at random. */
   private static final int UNIQUE_DIGITS = 13;
 
+  /** A number of so many digits, and no letters, is taken in both bases. The wrong reading names no certificate. */
+  private static final Pattern SPARSE = Pattern.compile("0*[1-9][0-9]{6,}");
+
   private static final Pattern LABEL = Pattern.compile("^[\"']?serial(?:[ _]?number)?[\"']? *[=:] *");
   private static final Pattern BOTH_BASES = Pattern.compile("^[0-9]+ *\\((0x[0-9a-f]+)\\)");
   private static final Pattern SPACED_BYTES = Pattern.compile("^[0-9a-f]{2}(?: [0-9a-f]{2}){7,}(?= |$)");
@@ -34,18 +37,22 @@ final class Revoked {
         throw new GeneralSecurityException("a line of revoked does not begin with a serial number in hex: " + line);
       }
       if (words.size() == 1 || !NOT_A_SERVER.matcher(words.get(1)).matches()) {
-        serials.add(inHex(words.get(0)));
+        addReadings(words.get(0), serials);
       }
       for (String word : words) {
         if (NUMBER.matcher(word).matches() && isUnique(inHex(word))) {
-          serials.add(inHex(word));
-          if (word.matches("[0-9]+") && isUnique(new BigInteger(word))) { // the wrong reading names no certificate
-            serials.add(new BigInteger(word));
-          }
+          addReadings(word, serials);
         }
       }
     }
     return serials;
+  }
+
+  private static void addReadings(String number, Set<BigInteger> serials) {
+    serials.add(inHex(number));
+    if (SPARSE.matcher(number).matches()) {
+      serials.add(new BigInteger(number));
+    }
   }
 
   static boolean hasSerial(String line) {

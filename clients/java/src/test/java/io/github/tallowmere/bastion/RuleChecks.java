@@ -64,6 +64,7 @@ final class RuleChecks {
       equal(line + ": " + Revoked.serials("# a comment\n\n" + line).contains(random), line + ": true");
     }
     equal(Revoked.serials("4096 (0x1000)\r10 bastion://prod/client/laptop\n11 bastion://prod/proxy/p1"), Set.of(BigInteger.valueOf(0x1000), BigInteger.valueOf(0x11)));
+    equal(Revoked.serials("2622366167 lost\n409900"), Set.of(BigInteger.valueOf(0x2622366167L), BigInteger.valueOf(2622366167L), BigInteger.valueOf(0x409900)));
     throwsA(GeneralSecurityException.class, () -> Revoked.serials("the laptop"));
   }
 
