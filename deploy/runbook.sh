@@ -157,6 +157,23 @@ has_room() { # CELL_NAME MACHINE; fails if that cell would be on another disk th
     test \"0\$(du -sk $data/ | cut -f1)\" -le \$(df -k --output=avail . | tail -1)" ||
     { echo "$2 has too little room in /var/lib/bastion: link an empty directory of the user bastion, on a larger disk, at /var/lib/bastion/$1" >&2; false; }
 }
+has_free() { # BYTES CELL_NAME MACHINE; fails unless so many are free where that cell's data would go
+  local free
+  free=$(on $3 "cd /var/lib/bastion && { test ! -d $2 || cd $2; } && df -k --output=avail . | tail -1") || return
+  (( free >= $1 / 1024 )) || { echo "$3 has $((free / 1024)) MiB free for /var/lib/bastion/$2, and needs $(($1 / 1048576 + 1))" >&2; false; }
+}
+fits() { # FILE CELL_NAME; fails if the backup is bad, or that cell would start too far over its cap to make a lock
+  local summary room
+  summary=$(bastion verify $1 --json) || return
+  [[ $OVER_CAP != yes ]] || return 0
+  room=$(sed -n 's/.*"room": *\([0-9]*\).*/\1/p' <<<$summary)
+  room=${room:-$(wc -c <$1)} # the command of an earlier release does not say
+  each "has_free $((room)) $2" $REPLICAS || {
+    echo "the new cell could make no file, lock or election. Make room there, or link an empty directory of the user bastion, on a larger disk, at /var/lib/bastion/$2."
+    echo "Or set OVER_CAP=yes to restore now, and afterwards move the old cell's data to another disk: the cap follows within seconds."
+    false
+  } >&2
+}
 have_one_release() { # founders that differ in their cell versions would never agree
   local releases
   releases=$(for r in $REPLICAS; do echo "$r: $(on $r 'bastion --version' | grep -o 'cell versions [0-9-]*')"; done)
@@ -173,9 +190,11 @@ may_restore() { # CELL_NAME [FOLDER...]
 }
 record_cell() { echo $CELL >>founded && sync founded .; }
 restore_all() { # FILE CELL_NAME; founds and starts that cell, and sets CELL
-  may_restore $2 && each is_stopped $REPLICAS && CELL=$2 && record_cell || return
+  local over_cap=
+  [[ $OVER_CAP != yes ]] || over_cap=--over-cap
+  may_restore $2 && fits $1 $2 && each is_stopped $REPLICAS && CELL=$2 && record_cell || return
   for r in $REPLICAS; do # a replica that is stopped after it has the new configuration can never serve the old cell again
-    send_config $r && is_stopped $r && on $r "$AS_REPLICA restore - --replace --incarnation $(incarnation $CELL) $PLAN" <$1 || return
+    send_config $r && is_stopped $r && on $r "$AS_REPLICA restore - --replace --incarnation $(incarnation $CELL) $PLAN${over_cap:+ $over_cap}" <$1 || return
   done
   echo $CELL >unfinished && sync unfinished . && finish_restore
 }

@@ -202,6 +202,10 @@ be above that of the backup and of every earlier restore, which only you can kno
 It is refused if a stopped replica's directory beside --data shows one as high, for a cell whose
 name differs from the old or the new only in a number at its end.
 
+Files may take a quarter of a replica's disk, less whatever else is on it, such as the old cell's
+data. This refuses a disk on which the cell would start too far over that cap to make a lock.
+With --over-cap it restores even so, and the cap follows as soon as you make room.
+
 No session, lock or ephemeral file survives. The new cell serves reads at once, but waits out the
 longest leases that the old cell could have granted: writes wait 8 seconds, and locks 3 minutes.
 'bastion status' shows how much is left.`,
@@ -234,6 +238,7 @@ longest leases that the old cell could have granted: writes wait 8 seconds, and 
 	cmd.Flags().Uint64Var(&how.Incarnation, "incarnation", 0, "a `number` above that of the backup and of every earlier restore")
 	cmd.Flags().BoolVar(&how.Replace, "replace", false, "take the place of the backup's cell, which must have stopped for good: its id leads to the new one, which halts it if it returns")
 	cmd.Flags().BoolVar(&asCopy, "as-copy", false, "make a separate cell, as for a rehearsal: the old one may go on serving, and its id does not lead to the copy")
+	cmd.Flags().BoolVar(&how.OverCap, "over-cap", false, "restore even if the disk is so small that the cell can make no file or lock until it has more room")
 	require(cmd, "incarnation")
 	return cmd
 }

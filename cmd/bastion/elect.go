@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,6 +22,7 @@ type candidacy struct {
 }
 
 func (want candidacy) win(ctx context.Context, c *bastion.Client) (*election.Term, error) {
+	ctx = recipe.WithQuotaNotices(ctx, func(why error) { fmt.Fprintln(os.Stderr, "bastion:", why) })
 	term, err := election.Campaign(recipe.WithQuotaRetries(ctx), c, want.path, bastion.LockDelay(want.delay))
 	if err != nil {
 		return nil, err

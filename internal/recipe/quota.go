@@ -3,6 +3,7 @@ package recipe
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/tallowmere/bastion"
@@ -12,6 +13,8 @@ import (
 const (
 	quotaPause   = 250 * time.Millisecond
 	quotaTimeout = 30 * time.Second
+	// quotaNoticeAfter lets a busy moment pass unmentioned.
+	quotaNoticeAfter = 4 * quotaPause
 )
 
 // RetryOverQuota repeats a write that a quota refuses. A principal's rate of writes is shared
@@ -23,12 +26,22 @@ func RetryOverQuota(ctx context.Context, write func() error) error {
 		if !errors.Is(err, bastion.ErrLimit) || waited >= quotaTimeout {
 			return err
 		}
+		if notify, _ := ctx.Value(noticeKey{}).(func(error)); notify != nil && waited == quotaNoticeAfter {
+			notify(fmt.Errorf("waiting up to %v for room: %w", quotaTimeout-waited, err))
+		}
 		select {
 		case <-time.After(quotaPause):
 		case <-ctx.Done():
 			return errors.Join(ctx.Err(), err)
 		}
 	}
+}
+
+type noticeKey struct{}
+
+// WithQuotaNotices has RetryOverQuota say why it waits, once for each write that is refused for more than a moment.
+func WithQuotaNotices(ctx context.Context, notify func(error)) context.Context {
+	return context.WithValue(ctx, noticeKey{}, notify)
 }
 
 type retryKey struct{}

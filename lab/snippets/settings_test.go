@@ -3,11 +3,8 @@ package snippets
 // The runbook's jobs on machines that were set up by docs/installing.md, with settings of their own.
 
 import (
-	"errors"
 	"strings"
 	"testing"
-
-	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 const ownSettings = `install
@@ -233,14 +230,26 @@ func TestSalvageLeavesOutTheFolderThatHoldsTheData(t *testing.T) {
 	wantDone(t, done, map[string]bool{"r2 backup --data prod/data ": true, "r2 backup --data prod ": false})
 }
 
-func TestKnownIssueRestoreAfterEmptiedDisksDoesNotMeasureTheBackup(t *testing.T) {
+func TestRestoreAfterEmptiedDisksMeasuresTheBackup(t *testing.T) {
 	t.Parallel()
 	done := typeIn(t, smallRoot+`rm machines/r2/var/lib/ssd/prod/log; seq 1000000 >prod.backup
 		df() { printf 'Avail\n1000\n'; }; job Restore`)
-	knownbug.Expect(t, func() error {
-		if strings.Contains(done, "restore -") {
-			return errors.New("it restores a backup of 6 MB where there is room for 1")
-		}
-		return nil
-	})
+	wantDone(t, done, map[string]bool{"systemctl stop": false, "restore -": false})
+}
+
+// besideOldData has 1,000 KiB free on each machine's only disk, and a backup whose files need $ROOM bytes.
+const besideOldData = `install; echo >prod.backup; df() { printf 'Avail\n1000\n'; }; export -f df
+	eval "plain_$(declare -f bastion)"; bastion() { plain_bastion "$@" && { [[ $1 != verify ]] || echo "{\"bytes\":1,\"room\":$ROOM}"; }; }
+	`
+
+func TestRestoreBesideTheOldDataNeedsRoomForLocks(t *testing.T) {
+	t.Parallel()
+	for script, want := range map[string]map[string]bool{
+		"ROOM=1024000; job Restore":               {"restore -": true, "--over-cap": false},
+		"ROOM=1030000; job Restore 2>>$DONE":      {"systemctl stop": false, "OVER_CAP=yes": true},
+		"ROOM=1030000; OVER_CAP=yes; job Restore": {"--over-cap": true},
+		"ROOM=1030000; job Salvage 2>>$DONE":      {"restore -": false, "OVER_CAP=yes": true},
+	} {
+		wantDone(t, typeIn(t, besideOldData+script), want)
+	}
 }

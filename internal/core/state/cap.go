@@ -18,6 +18,7 @@ package state
 
 import (
 	"fmt"
+	"sort"
 
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -54,6 +55,15 @@ func (m *cellMeta) limits(carried Footprint) capLimits {
 
 // FileCap returns the cap that is enforced while entries carry the given one.
 func (s *View) FileCap(carried Footprint) Footprint { return s.meta.limits(carried).cap }
+
+// LeastDiskCap returns the least disk cap for entries to carry that leaves these files half of the reserve, so that locks can be made.
+func (s *View) LeastDiskCap() int {
+	used := s.Size().Footprint.Disk
+	return sort.Search(used, func(carried int) bool {
+		l := s.meta.limits(Footprint{Disk: carried})
+		return l.cap.Disk+l.reserve.Disk/2 >= used
+	})
+}
 
 // LastCap returns the cap of the last entry that had one, or the zero Footprint if that is not known.
 func (s *View) LastCap() Footprint { return s.meta.lastCap }

@@ -38,6 +38,8 @@ type Summary struct {
 	Revision    uint64 `json:"revision"`
 	Nodes       int    `json:"nodes"`
 	Bytes       int    `json:"bytes"`
+	// Room is how many bytes a disk must have free for a restored replica to have room for new locks.
+	Room int64 `json:"room"`
 	// LeftOut lists the files that BackupSoundFiles or SalvageSoundFiles could not save.
 	LeftOut []LostFile `json:"left_out,omitempty"`
 

@@ -29,6 +29,8 @@ type Restoration struct {
 	// Replace makes a cell that takes the place of the backup's: the old id leads to it, and it halts the old cell where they meet.
 	// Otherwise it is a copy, as for a rehearsal, and leaves that cell alone. See journal/replace-or-copy.md.
 	Replace bool
+	// OverCap allows a disk on which the cell would start too far over its cap to make files or locks.
+	OverCap bool
 	// Credentials, which may be nil, are for asking whether the backup's members still run.
 	Credentials *trust.Credentials
 	// CellAddrs, which may be empty, is where callers find the cell. Its members may all have moved since the backup.

@@ -36,6 +36,14 @@ func Verify(file string, progress Progress) (Summary, error) {
 // Restore founds one replica of a new cell from a backup. Every founder must be
 // given the same file and incarnation.
 func Restore(file string, how Restoration, cfg replica.Config, progress Progress) (Summary, error) {
+	capacity, err := storage.MeasureNewDir(cfg.Dir, storage.Options{}) // before a copy of a piped backup takes some, for a while
+	if err != nil {
+		return Summary{}, fmt.Errorf("cannot measure the disk of %s: %w", cfg.Dir, err)
+	}
+	return restore(file, how, cfg, capacity, progress)
+}
+
+func restore(file string, how Restoration, cfg replica.Config, capacity int64, progress Progress) (Summary, error) {
 	f, err := openRereadable(file, progress)
 	if err != nil {
 		return Summary{}, err
@@ -61,6 +69,9 @@ func Restore(file string, how Restoration, cfg replica.Config, progress Progress
 	if err := checkNeighbours(earlier, how.Incarnation, storage.Options{}); err != nil {
 		return summary, err
 	}
+	if capacity < summary.Room && !how.OverCap {
+		return summary, tooLittleRoom(cfg.Dir, capacity, summary.Room)
+	}
 	if how.Replace {
 		if err := checkStopped(summary, cfg, how); err != nil { // mutant:R1-stopped
 			return summary, err
@@ -72,6 +83,14 @@ func Restore(file string, how Restoration, cfg replica.Config, progress Progress
 	}
 	progress.report("writing %d nodes to %s", summary.Nodes, cfg.Dir)
 	return summary, found(cfg, st, progress.count("writing", io.NewSectionReader(f, 0, size), size))
+}
+
+func tooLittleRoom(dir string, capacity, needed int64) error {
+	return fmt.Errorf(`the disk of %s has %s free, and these files need %s, or the cell would start too far over its cap to make a file, a lock or an election. Nothing has been changed. Do one of these:
+  - move the old cell's data, or whatever else is there, to another disk;
+  - give --data on a larger disk;
+  - add --over-cap to restore now, and make room afterwards: the cap follows within seconds`,
+		dir, state.MiB(int(capacity)), state.MiB(int(needed)))
 }
 
 // found writes a state to cfg.Dir, with the contents from its backup.
@@ -143,7 +162,10 @@ func load(backup io.Reader) (Summary, *state.State, error) {
 		return Summary{}, nil, err
 	}
 	size := st.Size()
-	return Summary{Cell: from.cell, position: string(from.position), Revision: st.Revision(), Incarnation: st.Incarnation(), Nodes: size.Nodes, Bytes: size.Bytes}, st, nil
+	return Summary{
+		Cell: from.cell, position: string(from.position), Revision: st.Revision(), Incarnation: st.Incarnation(),
+		Nodes: size.Nodes, Bytes: size.Bytes, Room: storage.CapacityFor(int64(st.LeastDiskCap())),
+	}, st, nil
 }
 
 // An origin is where a backup was taken.

@@ -12,6 +12,8 @@ package storage
 import (
 	"errors"
 	"math"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -22,6 +24,9 @@ type Space struct{ Capacity, Free int64 }
 
 // FileBytes is what the cell's files may take. It leaves room under a third for their reserve, and for sessions and locks.
 func (s Space) FileBytes() int64 { return s.Capacity / 4 }
+
+// CapacityFor returns the least capacity that has so many FileBytes.
+func CapacityFor(fileBytes int64) int64 { return 4 * fileBytes }
 
 // LogBytes is what the Log may take.
 func (s Space) LogBytes() int64 { return s.Capacity / 6 }
@@ -66,16 +71,44 @@ func (m *SpaceMeter) Measure() (Space, error) {
 	if err != nil {
 		return Space{}, err
 	}
-	usage, err := m.root.fs.GetDiskUsage(m.root.path)
+	space, err := measureDisk(m.root, own)
+	if err != nil {
+		return Space{}, err
+	}
+	m.recent[m.count%len(m.recent)] = space.Capacity
+	m.count++
+	return Space{Capacity: slices.Max(m.recent[:]), Free: space.Free}, nil
+}
+
+// measureDisk measures a folder's disk, on which a replica already has so many bytes.
+func measureDisk(f folder, own int64) (Space, error) {
+	usage, err := f.fs.GetDiskUsage(f.path)
 	if errors.Is(err, vfs.ErrUnsupported) || err == nil && usage.TotalBytes == 0 {
 		return Space{unlimited, unlimited}, nil
 	} else if err != nil {
 		return Space{}, err
 	}
 	free := int64(min(usage.AvailBytes, unlimited))
-	m.recent[m.count%len(m.recent)] = min(own+free, int64(min(usage.TotalBytes, unlimited)))
-	m.count++
-	return Space{Capacity: slices.Max(m.recent[:]), Free: free}, nil
+	return Space{Capacity: min(own+free, int64(min(usage.TotalBytes, unlimited))), Free: free}, nil
+}
+
+// MeasureNewDir returns the capacity that a replica would have in a directory, which need not exist yet.
+func MeasureNewDir(path string, opts Options) (capacity int64, err error) {
+	if path, err = filepath.Abs(path); err != nil {
+		return 0, err
+	}
+	fs := opts.withDefaults().FS
+	if _, err := fs.Stat(path); err == nil { // a founding that was cut short has left files, which will go
+		space, err := (&SpaceMeter{root: folder{fs, path}}).Measure()
+		return space.Capacity, err
+	}
+	for {
+		path = filepath.Dir(path)
+		space, err := measureDisk(folder{fs, path}, 0)
+		if !errors.Is(err, os.ErrNotExist) || path == filepath.Dir(path) {
+			return space.Capacity, err
+		}
+	}
 }
 
 // fitDisk sets the sizes that were left at zero. Disks of under 4 GiB get smaller ones.
