@@ -262,6 +262,8 @@ may_empty() { # MACHINE [--doubted]; fails unless the cell can do without its da
   then refusal="its disk is full, and data that is set aside stays on that disk: make room there, or replace the replica"
   elif [[ $shown != "cell $CELL: master "* ]]
   then [[ $2 == --doubted ]] || refusal="$CELL has no master to refill it; if you must vouch, and doubt this disk, add --doubted"
+  elif [[ $shown == *"cannot take another failure until the history"* ]]
+  then refusal="it may have the only copy of the history: wait until 'bastion status' shows that the others have copied that"
   elif [[ $shown == *"cannot take another failure"* && ! $state =~ ^(unreachable|unproven|refused|halted)$ ]]
   then refusal="the cell cannot spare it: first mend the replicas that have failed"
   fi

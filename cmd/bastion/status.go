@@ -13,6 +13,8 @@ import (
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/address"
+	"github.com/tallowmere/bastion/internal/core/consensus"
+	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/version"
 )
 
@@ -100,6 +102,9 @@ func addressOf(s bastion.Status) string {
 
 func (s cellStatus) String() string {
 	summary := fmt.Sprintf("cell %s: master %s, epoch %d, sessions %d; %s", s.Cell, s.Master, s.Epoch, s.Sessions, margin(s.Spare))
+	if spare := s.historySpare(); spare < s.Spare {
+		summary = strings.TrimSuffix(summary, margin(s.Spare)) + margin(spare) + " until the history has been copied"
+	}
 	if s.Master == "" {
 		summary = fmt.Sprintf("cell %s: no master", s.Cell)
 	}
@@ -120,6 +125,22 @@ func (s cellStatus) String() string {
 		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%d\t%s\t%s", r.Name, r.Addr, r.State, r.Applied, r.supports(), r.Detail))
 	}
 	return summary + "\n\n" + table(rows...) + s.versionLine() + proxyTable(slices.Concat(s.Proxies, s.MissingProxies)) + s.zoneTable() + s.Headroom.text() + s.refusalLines()
+}
+
+// historySpare returns how many more disks can be lost without losing the history.
+func (s cellStatus) historySpare() int {
+	copying, whole := 0, 0
+	for _, r := range s.Replicas {
+		if strings.Contains(r.Detail, pb.CopyingHistory) {
+			copying++
+		} else if consensus.Role(r.State).IsReady() {
+			whole++
+		}
+	}
+	if copying == 0 {
+		return s.Spare
+	}
+	return max(whole-1, 0)
 }
 
 func (s cellStatus) zoneTable() string {

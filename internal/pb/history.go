@@ -10,6 +10,12 @@ import (
 // HistoryCallTime is the longest that a replica works on a HistoryCall. Its caller should allow a little more.
 const HistoryCallTime = 2 * time.Second
 
+// HistoryCopyTime is the longest that a page of a copy may take to cross a narrow link.
+const HistoryCopyTime = 150 * HistoryCallTime
+
+// CopyingHistory is in the detail of a replica's status while it lacks events that a peer can give it.
+const CopyingHistory = "copying the history"
+
 // ZooKeeperDetail is the detail of an event that makes a ZooKeeper node.
 const ZooKeeperDetail = "a ZooKeeper node"
 

@@ -1815,6 +1815,7 @@ type HistoryCall struct {
 	Settle        *HistoryPosition       `protobuf:"bytes,5,opt,name=settle,proto3" json:"settle,omitempty"`  // answered once all through this is on the disk, and its purges are done
 	Copy          *HistoryBlock          `protobuf:"bytes,6,opt,name=copy,proto3" json:"copy,omitempty"`      // asks for the first events between its after and through, in files no older than its newest
 	Status        bool                   `protobuf:"varint,7,opt,name=status,proto3" json:"status,omitempty"`
+	Revision      uint64                 `protobuf:"varint,8,opt,name=revision,proto3" json:"revision,omitempty"` // with status: wait a moment for the history to reach this
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1898,6 +1899,66 @@ func (x *HistoryCall) GetStatus() bool {
 	return false
 }
 
+func (x *HistoryCall) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+// HistorySources says what a replica knows of the peers from which it might get what it lacks. Any other peer may have that.
+type HistorySources struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Exhausted     []string               `protobuf:"bytes,1,rep,name=exhausted,proto3" json:"exhausted,omitempty"` // these have said that they have none of it
+	Silent        []string               `protobuf:"bytes,2,rep,name=silent,proto3" json:"silent,omitempty"`       // these have not answered for a minute
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistorySources) Reset() {
+	*x = HistorySources{}
+	mi := &file_link_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistorySources) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistorySources) ProtoMessage() {}
+
+func (x *HistorySources) ProtoReflect() protoreflect.Message {
+	mi := &file_link_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistorySources.ProtoReflect.Descriptor instead.
+func (*HistorySources) Descriptor() ([]byte, []int) {
+	return file_link_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *HistorySources) GetExhausted() []string {
+	if x != nil {
+		return x.Exhausted
+	}
+	return nil
+}
+
+func (x *HistorySources) GetSilent() []string {
+	if x != nil {
+		return x.Silent
+	}
+	return nil
+}
+
 type HistoryReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Error         *Error                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
@@ -1906,13 +1967,15 @@ type HistoryReply struct {
 	Copied        *HistoryBlock          `protobuf:"bytes,4,opt,name=copied,proto3" json:"copied,omitempty"`                         // what the page's events cover; absent if the replica has nothing of that range
 	End           *HistoryPosition       `protobuf:"bytes,5,opt,name=end,proto3" json:"end,omitempty"`                               // with the answer to copy: how far its history has come
 	IsCopying     bool                   `protobuf:"varint,6,opt,name=is_copying,json=isCopying,proto3" json:"is_copying,omitempty"` // the answer to status: it lacks events that it may be able to get
+	Sources       *HistorySources        `protobuf:"bytes,7,opt,name=sources,proto3" json:"sources,omitempty"`                       // with the answer to status, unless it lacks nothing; release 0.8 gives none
+	Purges        []*HistoryEvent        `protobuf:"bytes,8,rep,name=purges,proto3" json:"purges,omitempty"`                         // with the answer to copy: those in the range that it has heard of, even if it has dropped their events
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HistoryReply) Reset() {
 	*x = HistoryReply{}
-	mi := &file_link_proto_msgTypes[22]
+	mi := &file_link_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1924,7 +1987,7 @@ func (x *HistoryReply) String() string {
 func (*HistoryReply) ProtoMessage() {}
 
 func (x *HistoryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_link_proto_msgTypes[22]
+	mi := &file_link_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1937,7 +2000,7 @@ func (x *HistoryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryReply.ProtoReflect.Descriptor instead.
 func (*HistoryReply) Descriptor() ([]byte, []int) {
-	return file_link_proto_rawDescGZIP(), []int{22}
+	return file_link_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *HistoryReply) GetError() *Error {
@@ -1980,6 +2043,20 @@ func (x *HistoryReply) GetIsCopying() bool {
 		return x.IsCopying
 	}
 	return false
+}
+
+func (x *HistoryReply) GetSources() *HistorySources {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
+}
+
+func (x *HistoryReply) GetPurges() []*HistoryEvent {
+	if x != nil {
+		return x.Purges
+	}
+	return nil
 }
 
 var File_link_proto protoreflect.FileDescriptor
@@ -2146,7 +2223,7 @@ const file_link_proto_rawDesc = "" +
 	"\bInterest\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
-	"\x06number\x18\x03 \x01(\x04R\x06number\"\xa8\x02\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\"\xc4\x02\n" +
 	"\vHistoryCall\x12.\n" +
 	"\x05query\x18\x01 \x01(\v2\x18.bastion.v1.HistoryQueryR\x05query\x123\n" +
 	"\tprincipal\x18\x02 \x01(\v2\x15.bastion.v1.PrincipalR\tprincipal\x12\x16\n" +
@@ -2154,7 +2231,11 @@ const file_link_proto_rawDesc = "" +
 	"\x03act\x18\x04 \x01(\v2\x0f.bastion.v1.ActR\x03act\x123\n" +
 	"\x06settle\x18\x05 \x01(\v2\x1b.bastion.v1.HistoryPositionR\x06settle\x12,\n" +
 	"\x04copy\x18\x06 \x01(\v2\x18.bastion.v1.HistoryBlockR\x04copy\x12\x16\n" +
-	"\x06status\x18\a \x01(\bR\x06status\"\xfa\x01\n" +
+	"\x06status\x18\a \x01(\bR\x06status\x12\x1a\n" +
+	"\brevision\x18\b \x01(\x04R\brevision\"F\n" +
+	"\x0eHistorySources\x12\x1c\n" +
+	"\texhausted\x18\x01 \x03(\tR\texhausted\x12\x16\n" +
+	"\x06silent\x18\x02 \x03(\tR\x06silent\"\xe2\x02\n" +
 	"\fHistoryReply\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.bastion.v1.ErrorR\x05error\x12+\n" +
 	"\x04page\x18\x02 \x01(\v2\x17.bastion.v1.HistoryPageR\x04page\x12\x14\n" +
@@ -2162,7 +2243,9 @@ const file_link_proto_rawDesc = "" +
 	"\x06copied\x18\x04 \x01(\v2\x18.bastion.v1.HistoryBlockR\x06copied\x12-\n" +
 	"\x03end\x18\x05 \x01(\v2\x1b.bastion.v1.HistoryPositionR\x03end\x12\x1d\n" +
 	"\n" +
-	"is_copying\x18\x06 \x01(\bR\tisCopyingB+Z)github.com/tallowmere/bastion/internal/pbb\x06proto3"
+	"is_copying\x18\x06 \x01(\bR\tisCopying\x124\n" +
+	"\asources\x18\a \x01(\v2\x1a.bastion.v1.HistorySourcesR\asources\x120\n" +
+	"\x06purges\x18\b \x03(\v2\x18.bastion.v1.HistoryEventR\x06purgesB+Z)github.com/tallowmere/bastion/internal/pbb\x06proto3"
 
 var (
 	file_link_proto_rawDescOnce sync.Once
@@ -2177,7 +2260,7 @@ func file_link_proto_rawDescGZIP() []byte {
 }
 
 var file_link_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_link_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_link_proto_goTypes = []any{
 	(ListedProxy_State)(0),  // 0: bastion.v1.ListedProxy.State
 	(*Uplink)(nil),          // 1: bastion.v1.Uplink
@@ -2202,74 +2285,78 @@ var file_link_proto_goTypes = []any{
 	(*Versions)(nil),        // 20: bastion.v1.Versions
 	(*Interest)(nil),        // 21: bastion.v1.Interest
 	(*HistoryCall)(nil),     // 22: bastion.v1.HistoryCall
-	(*HistoryReply)(nil),    // 23: bastion.v1.HistoryReply
-	(*ProxyStatus)(nil),     // 24: bastion.v1.ProxyStatus
-	(*Leases)(nil),          // 25: bastion.v1.Leases
-	(*Horizon)(nil),         // 26: bastion.v1.Horizon
-	(*ReplicaStatus)(nil),   // 27: bastion.v1.ReplicaStatus
-	(*Address)(nil),         // 28: bastion.v1.Address
-	(*Headroom)(nil),        // 29: bastion.v1.Headroom
-	(*Renewal)(nil),         // 30: bastion.v1.Renewal
-	(*Invalidation)(nil),    // 31: bastion.v1.Invalidation
-	(*Ack)(nil),             // 32: bastion.v1.Ack
-	(*Request)(nil),         // 33: bastion.v1.Request
-	(*Reply)(nil),           // 34: bastion.v1.Reply
-	(*HistoryQuery)(nil),    // 35: bastion.v1.HistoryQuery
-	(*Principal)(nil),       // 36: bastion.v1.Principal
-	(*Act)(nil),             // 37: bastion.v1.Act
-	(*HistoryPosition)(nil), // 38: bastion.v1.HistoryPosition
-	(*HistoryBlock)(nil),    // 39: bastion.v1.HistoryBlock
-	(*Error)(nil),           // 40: bastion.v1.Error
-	(*HistoryPage)(nil),     // 41: bastion.v1.HistoryPage
+	(*HistorySources)(nil),  // 23: bastion.v1.HistorySources
+	(*HistoryReply)(nil),    // 24: bastion.v1.HistoryReply
+	(*ProxyStatus)(nil),     // 25: bastion.v1.ProxyStatus
+	(*Leases)(nil),          // 26: bastion.v1.Leases
+	(*Horizon)(nil),         // 27: bastion.v1.Horizon
+	(*ReplicaStatus)(nil),   // 28: bastion.v1.ReplicaStatus
+	(*Address)(nil),         // 29: bastion.v1.Address
+	(*Headroom)(nil),        // 30: bastion.v1.Headroom
+	(*Renewal)(nil),         // 31: bastion.v1.Renewal
+	(*Invalidation)(nil),    // 32: bastion.v1.Invalidation
+	(*Ack)(nil),             // 33: bastion.v1.Ack
+	(*Request)(nil),         // 34: bastion.v1.Request
+	(*Reply)(nil),           // 35: bastion.v1.Reply
+	(*HistoryQuery)(nil),    // 36: bastion.v1.HistoryQuery
+	(*Principal)(nil),       // 37: bastion.v1.Principal
+	(*Act)(nil),             // 38: bastion.v1.Act
+	(*HistoryPosition)(nil), // 39: bastion.v1.HistoryPosition
+	(*HistoryBlock)(nil),    // 40: bastion.v1.HistoryBlock
+	(*Error)(nil),           // 41: bastion.v1.Error
+	(*HistoryPage)(nil),     // 42: bastion.v1.HistoryPage
+	(*HistoryEvent)(nil),    // 43: bastion.v1.HistoryEvent
 }
 var file_link_proto_depIdxs = []int32{
 	11, // 0: bastion.v1.Uplink.keep_alives:type_name -> bastion.v1.KeepAlives
 	17, // 1: bastion.v1.Uplink.acks:type_name -> bastion.v1.Acks
 	18, // 2: bastion.v1.Uplink.calls:type_name -> bastion.v1.Call
 	21, // 3: bastion.v1.Uplink.forgets:type_name -> bastion.v1.Interest
-	24, // 4: bastion.v1.Uplink.proxy:type_name -> bastion.v1.ProxyStatus
+	25, // 4: bastion.v1.Uplink.proxy:type_name -> bastion.v1.ProxyStatus
 	12, // 5: bastion.v1.Uplink.locations:type_name -> bastion.v1.SessionLocation
 	2,  // 6: bastion.v1.Uplink.claim:type_name -> bastion.v1.LinkClaim
 	5,  // 7: bastion.v1.Downlink.report:type_name -> bastion.v1.Report
-	25, // 8: bastion.v1.Downlink.leases:type_name -> bastion.v1.Leases
+	26, // 8: bastion.v1.Downlink.leases:type_name -> bastion.v1.Leases
 	11, // 9: bastion.v1.Downlink.renewed:type_name -> bastion.v1.KeepAlives
 	13, // 10: bastion.v1.Downlink.renewals:type_name -> bastion.v1.SessionRenewal
 	15, // 11: bastion.v1.Downlink.fanouts:type_name -> bastion.v1.Fanout
 	19, // 12: bastion.v1.Downlink.replies:type_name -> bastion.v1.Replies
 	20, // 13: bastion.v1.Downlink.versions:type_name -> bastion.v1.Versions
 	4,  // 14: bastion.v1.Downlink.throttled:type_name -> bastion.v1.Throttled
-	26, // 15: bastion.v1.Downlink.renewed_horizon:type_name -> bastion.v1.Horizon
-	27, // 16: bastion.v1.Report.status:type_name -> bastion.v1.ReplicaStatus
-	28, // 17: bastion.v1.Report.replicas:type_name -> bastion.v1.Address
+	27, // 15: bastion.v1.Downlink.renewed_horizon:type_name -> bastion.v1.Horizon
+	28, // 16: bastion.v1.Report.status:type_name -> bastion.v1.ReplicaStatus
+	29, // 17: bastion.v1.Report.replicas:type_name -> bastion.v1.Address
 	7,  // 18: bastion.v1.Report.proxy_list:type_name -> bastion.v1.ProxyList
 	6,  // 19: bastion.v1.Report.history:type_name -> bastion.v1.History
-	29, // 20: bastion.v1.Report.headroom:type_name -> bastion.v1.Headroom
-	24, // 21: bastion.v1.ProxyList.proxies:type_name -> bastion.v1.ProxyStatus
+	30, // 20: bastion.v1.Report.headroom:type_name -> bastion.v1.Headroom
+	25, // 21: bastion.v1.ProxyList.proxies:type_name -> bastion.v1.ProxyStatus
 	8,  // 22: bastion.v1.ProxyList.absent:type_name -> bastion.v1.Inventory
 	9,  // 23: bastion.v1.Inventory.zones:type_name -> bastion.v1.MemberZone
 	10, // 24: bastion.v1.Inventory.proxies:type_name -> bastion.v1.ListedProxy
 	0,  // 25: bastion.v1.ListedProxy.state:type_name -> bastion.v1.ListedProxy.State
-	30, // 26: bastion.v1.SessionRenewal.renewal:type_name -> bastion.v1.Renewal
+	31, // 26: bastion.v1.SessionRenewal.renewal:type_name -> bastion.v1.Renewal
 	14, // 27: bastion.v1.SessionRenewal.interests:type_name -> bastion.v1.InterestKeys
-	31, // 28: bastion.v1.Fanout.invalidation:type_name -> bastion.v1.Invalidation
+	32, // 28: bastion.v1.Fanout.invalidation:type_name -> bastion.v1.Invalidation
 	16, // 29: bastion.v1.Fanout.wide:type_name -> bastion.v1.Wide
-	32, // 30: bastion.v1.Acks.ack:type_name -> bastion.v1.Ack
-	33, // 31: bastion.v1.Call.request:type_name -> bastion.v1.Request
-	34, // 32: bastion.v1.Replies.reply:type_name -> bastion.v1.Reply
-	35, // 33: bastion.v1.HistoryCall.query:type_name -> bastion.v1.HistoryQuery
-	36, // 34: bastion.v1.HistoryCall.principal:type_name -> bastion.v1.Principal
-	37, // 35: bastion.v1.HistoryCall.act:type_name -> bastion.v1.Act
-	38, // 36: bastion.v1.HistoryCall.settle:type_name -> bastion.v1.HistoryPosition
-	39, // 37: bastion.v1.HistoryCall.copy:type_name -> bastion.v1.HistoryBlock
-	40, // 38: bastion.v1.HistoryReply.error:type_name -> bastion.v1.Error
-	41, // 39: bastion.v1.HistoryReply.page:type_name -> bastion.v1.HistoryPage
-	39, // 40: bastion.v1.HistoryReply.copied:type_name -> bastion.v1.HistoryBlock
-	38, // 41: bastion.v1.HistoryReply.end:type_name -> bastion.v1.HistoryPosition
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	33, // 30: bastion.v1.Acks.ack:type_name -> bastion.v1.Ack
+	34, // 31: bastion.v1.Call.request:type_name -> bastion.v1.Request
+	35, // 32: bastion.v1.Replies.reply:type_name -> bastion.v1.Reply
+	36, // 33: bastion.v1.HistoryCall.query:type_name -> bastion.v1.HistoryQuery
+	37, // 34: bastion.v1.HistoryCall.principal:type_name -> bastion.v1.Principal
+	38, // 35: bastion.v1.HistoryCall.act:type_name -> bastion.v1.Act
+	39, // 36: bastion.v1.HistoryCall.settle:type_name -> bastion.v1.HistoryPosition
+	40, // 37: bastion.v1.HistoryCall.copy:type_name -> bastion.v1.HistoryBlock
+	41, // 38: bastion.v1.HistoryReply.error:type_name -> bastion.v1.Error
+	42, // 39: bastion.v1.HistoryReply.page:type_name -> bastion.v1.HistoryPage
+	40, // 40: bastion.v1.HistoryReply.copied:type_name -> bastion.v1.HistoryBlock
+	39, // 41: bastion.v1.HistoryReply.end:type_name -> bastion.v1.HistoryPosition
+	23, // 42: bastion.v1.HistoryReply.sources:type_name -> bastion.v1.HistorySources
+	43, // 43: bastion.v1.HistoryReply.purges:type_name -> bastion.v1.HistoryEvent
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_link_proto_init() }
@@ -2286,7 +2373,7 @@ func file_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_link_proto_rawDesc), len(file_link_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -40,6 +40,7 @@ var undoMutants = []mutant{
 	{"H2", "a proxy may ask as an administrator", catcher{"replica", "TestAProxyMayAskOnlyForAClientsHistory"}, edit("H2-proxy", "!isTrusted &&", "!isTrusted && isTrusted &&")},
 	{"H2", "purged contents stay on the disk", undoPurge, always("H2-obey")},
 	{"H2", "a purge that was missed is not obeyed", undoPurge, skip("H2-copied-purge")},
+	{"H2", "a purge that cannot be copied is not obeyed", catcher{"history", "TestAPurgeHoldsAtAReplicaThatCannotCopyItsEvent"}, skip("H2-told-purge")},
 	{"H2", "a purge that is repeated is logged again", catcher{"master", "TestAnActIsLoggedOnceAndOnlyAtAVersionThatHasThem"}, never("H2-once")},
 	{"H2", "a feed gives purged contents", undoFeed, always("H2-feed")},
 	{"H2", "a replica that has loaded its state knows of no purge", undoFeed, skip("H2-earlier")},

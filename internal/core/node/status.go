@@ -45,8 +45,14 @@ func (n *Node) Status(now clock.Instant) *pb.ReplicaStatus {
 		status.Detail = addDetail(status.Detail, describeCell(n.state, n.spaces.ofCell(n.consensus, n.state)))
 	}
 	status.Detail = addDetail(status.Detail, n.describeVersion())
+	if n.isCopyingHistory {
+		status.Detail = addDetail(status.Detail, pb.CopyingHistory)
+	}
 	return status
 }
+
+// SetCopyingHistory changes only what Status says.
+func (n *Node) SetCopyingHistory(isCopying bool) { n.isCopyingHistory = isCopying }
 
 // addDetail joins two parts of a status's detail, either of which may be empty.
 func addDetail(detail, more string) string {

@@ -16,84 +16,109 @@ import (
 const (
 	copyPageBytes = 1 << 20
 	copyRate      = 128 << 20 // bytes a second
-	// A hole is lost once every peer has said that it lacks it, or has been asked so many times. It is still asked for, but seldom.
+	// A hole is shown as a gap once every peer has said that it lacks it, or has been asked so many times. It is still asked for.
 	copyAttempts = 3
 	retryLost    = 10 * beat
 )
 
 var errPageIsFull = errors.New("the page is full")
 
-// unfilled returns the holes that peers may yet fill. The caller has the lock.
-func (h *History) unfilled() []span {
-	return slices.DeleteFunc(h.files.holes(h.floor), func(hole span) bool { return slices.Contains(h.lost, hole) })
-}
-
 // keepCopying fills holes, the newest first, since that is what most queries want.
 func (h *History) keepCopying(ctx context.Context) {
 	builder := newBlockBuilder()
 	for ctx.Err() == nil {
 		var holes []span
-		idle, cancel := context.WithTimeout(ctx, retryLost)
-		if !h.await(idle, func() bool { holes = h.unfilled(); return len(holes) > 0 }) {
-			h.update(func() { holes = h.files.holes(h.floor) })
+		peers, _ := h.cell.Peers()
+		findDue := func() bool {
+			holes = slices.DeleteFunc(h.files.holes(h.floor), func(hole span) bool { return !h.searchOf(hole).isDue(peers) })
+			return len(holes) > 0
 		}
+		idle, cancel := context.WithTimeout(ctx, beat)
+		h.await(idle, findDue)
 		cancel()
 		for _, hole := range slices.Backward(holes) {
-			isLost := !h.fillSome(ctx, hole, builder)
-			h.update(func() {
-				present := h.files.holes(h.floor)
-				h.lost = slices.DeleteFunc(h.lost, func(old span) bool { return old == hole || !slices.Contains(present, old) })
-				if isLost {
-					h.lost = append(h.lost, hole)
-				}
-			})
+			h.fillSome(ctx, hole, builder)
 		}
 	}
 }
 
-// fillSome reports whether it has filled any of a hole.
-func (h *History) fillSome(ctx context.Context, hole span, builder *blockBuilder) bool {
-	for range copyAttempts {
-		from, first, allLack := h.findCopy(ctx, hole)
-		if from != nil && h.report(h.copyFrom(ctx, from, first, hole, builder)) {
-			return true
+// fillSome fills the first part of a hole, or notes that it could not.
+func (h *History) fillSome(ctx context.Context, hole span, builder *blockBuilder) {
+	began := time.Now()
+	for attempt := 1; ; attempt++ {
+		found := h.findCopy(ctx, hole)
+		allLack := h.noteReplies(hole, found)
+		var err error
+		if found.from != nil {
+			if err = h.copyFrom(ctx, found.from, found.first, hole, builder); h.report(err) {
+				return
+			}
 		}
-		if allLack || !clock.Sleep(ctx, beat/4) {
-			break
+		for _, reply := range found.replies { // what it cannot copy may hide a purge
+			for _, e := range reply.GetPurges() {
+				h.notePurge(&record{op: pb.HistoryEvent_PURGE, at: e.Position(), path: e.Path}) // mutant:H2-told-purge
+			}
+		}
+		if allLack || attempt == copyAttempts || time.Since(began) > beat || !clock.Sleep(ctx, beat/4) {
+			h.noteFailure(hole, err)
+			return
 		}
 	}
-	return false
 }
 
+// askForCopy waits for as long as the peer answers other calls, since a page may take long to cross a narrow link.
 func (h *History) askForCopy(ctx context.Context, from *pb.Address, wanted span) (*pb.HistoryReply, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	var pinging sync.WaitGroup
+	defer pinging.Wait()
+	defer cancel()
+	pinging.Go(func() {
+		defer cancel()
+		for clock.Sleep(ctx, beat/2) {
+			if reply, _ := h.cell.Call(ctx, from, &pb.HistoryCall{Status: true}); reply == nil {
+				return
+			}
+		}
+	})
 	return h.cell.Call(ctx, from, &pb.HistoryCall{Copy: &pb.HistoryBlock{After: wanted.after.Proto(), Through: wanted.through.Proto(), Newest: h.expiry()}})
 }
 
-// findCopy returns the peer that has most of the earliest part of a hole, which is the master only if no other does, and its first page.
-func (h *History) findCopy(ctx context.Context, hole span) (from *pb.Address, first *pb.HistoryReply, allLack bool) {
+// Offers are the peers' answers to one call for a hole.
+type offers struct {
+	peers   []*pb.Address
+	replies []*pb.HistoryReply // nil where there was none
+	from    *pb.Address        // the peer that has most of the earliest part, which is the master only if no other does; or nil
+	first   *pb.HistoryReply   // its page
+}
+
+func (h *History) findCopy(ctx context.Context, hole span) offers {
 	peers, master := h.cell.Peers()
-	replies := make([]*pb.HistoryReply, len(peers))
-	ctx, cancel := context.WithTimeout(ctx, beat)
+	o := offers{peers: peers, replies: make([]*pb.HistoryReply, len(peers))}
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var asking sync.WaitGroup
 	for i, peer := range peers {
 		asking.Go(func() {
-			replies[i], _ = h.askForCopy(ctx, peer, hole) // one that fails is asked again
-			if isWholeFrom(hole.after, replies[i]) && peer != master {
+			o.replies[i], _ = h.askForCopy(ctx, peer, hole) // one that fails is asked again
+			switch {
+			case o.replies[i].GetCopied() == nil:
+			case isWholeFrom(hole.after, o.replies[i]) && peer != master:
 				cancel() // no other can do better
+			case isWholeFrom(hole.after, o.replies[i]):
+				time.AfterFunc(beat, cancel)
 			}
 		})
 	}
 	asking.Wait()
-	allLack = true
-	for i, reply := range replies {
+	for i, reply := range o.replies {
 		if reply.GetCopied() == nil {
-			allLack = allLack && reply != nil && !reply.End.Value().Before(hole.through)
-		} else if first == nil || compareCopies(reply, first) > 0 || from == master && compareCopies(reply, first) == 0 {
-			from, first = peers[i], reply
+			continue
+		}
+		if o.first == nil || compareCopies(reply, o.first) > 0 || o.from == master && compareCopies(reply, o.first) == 0 {
+			o.from, o.first = peers[i], reply
 		}
 	}
-	return from, first, allLack && from == nil
+	return o
 }
 
 // isWholeFrom reports whether a page, which may be nil, has every event from a position to its end.
@@ -180,6 +205,11 @@ func (h *History) addCopied(w *segmentWriter, page *pb.HistoryReply) error {
 func (h *History) giveCopy(wanted *pb.HistoryBlock) (*pb.HistoryReply, error) {
 	files, after, through := h.snapshot(), wanted.After.Value(), wanted.Through.Value()
 	reply := &pb.HistoryReply{End: files.end().Proto(), Page: &pb.HistoryPage{}}
+	for _, p := range files.purges {
+		if after.Before(p.at) && !through.Before(p.at) {
+			reply.Purges = append(reply.Purges, &pb.HistoryEvent{Op: pb.HistoryEvent_PURGE, Path: p.path, Revision: p.at.Revision, Number: p.at.Number})
+		}
+	}
 	i := slices.IndexFunc(files.segments, func(s *segment) bool {
 		return after.Before(s.through) && s.after.Before(through) && s.newest >= wanted.Newest
 	})

@@ -8,6 +8,7 @@
 //	queue.go     takes each Save, and record.go appends its events
 //	contents.go  reads the old contents that only the store still has
 //	copy.go      fills holes from the other replicas, and mend.go takes back what only this one has trimmed
+//	search.go    remembers what each peer has said of each hole, and so which members may be removed
 //	keep.go      holds the files to their age and size, erases what is purged, and merges small files
 //	usage.go     finds the subtrees that are over their share, and trims.go says what they have lost
 //	serve.go     takes calls, and has administrators' acts logged, which acts.go keeps until then

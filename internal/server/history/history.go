@@ -78,14 +78,17 @@ type History struct {
 	toTidy  chan struct{} // wakes the keeper
 	failing atomic.Bool   // the last write failed, and that has been logged
 
-	hasRecorded atomic.Bool // or has tried to, and so knows what it lacks
+	// These are log indexes.
+	queuedIndex   atomic.Uint64 // of the last Save
+	recordedIndex atomic.Uint64 // of the last that it has written, or tried to
+	jumpedTo      atomic.Uint64 // the last that the store reached by a start or a snapshot
 
 	mu       sync.Mutex
 	files    snapshot
 	changed  chan struct{} // closed and replaced when any of these changes
 	erased   int           // so many of the purges are done, and on the disk
 	floor    pb.Position   // it has let go of all through this, and does not want it again
-	lost     []span        // the holes that no peer could fill when last asked
+	searches []search      // for the holes
 	acts     []loggedAct   // the last few
 	unlogged []*pb.Act     // those that this replica has yet to have logged
 	damaged  []uint64      // the ids of segments that could not be read
@@ -317,9 +320,11 @@ func (h *History) wakeKeeper() {
 // awaitRoom reports whether the history has come under its limit, less a margin, before ctx ended.
 func (h *History) awaitRoom(ctx context.Context) bool {
 	h.wakeKeeper()
-	isHopeless := func() bool { return h.limit.Load() < 8*h.segmentBytes() } // and a wait would pin the store's files on a full disk
-	return h.await(ctx, func() bool { return isHopeless() || h.files.size()+2*h.segmentBytes() <= h.limit.Load() }) && !isHopeless()
+	return h.await(ctx, func() bool { return h.isHopeless() || h.files.size()+2*h.segmentBytes() <= h.limit.Load() }) && !h.isHopeless()
 }
+
+// isHopeless reports whether the disk is so full that a wait for room would only pin the store's files.
+func (h *History) isHopeless() bool { return h.limit.Load() < 8*h.segmentBytes() }
 
 // report logs the first of a run of failures, and returns whether this was a success.
 func (h *History) report(err error) bool {

@@ -44,12 +44,16 @@ func (k *keeper) mend(ctx context.Context) error {
 
 // mendSegment does nothing unless the peers have all of it between them, in so many bytes. After a crash half way, the rest is a hole.
 func (k *keeper) mendSegment(ctx context.Context, old *segment, room int64) error {
+	fetching, cancel := context.WithTimeout(ctx, 3*retryLost) // the keeper's other steps wait meanwhile
+	defer cancel()
 	var copies []*segment
 	for rest := (span{old.after, old.through}); rest.after.Before(rest.through); {
 		var s *segment
 		var err error
-		if from, first, _ := k.findCopy(ctx, rest); isWholeFrom(rest.after, first) {
-			s, err = k.fetch(ctx, from, first, rest, k.builder)
+		finding, cancel := context.WithTimeout(fetching, beat)
+		found := k.findCopy(finding, rest)
+		if cancel(); isWholeFrom(rest.after, found.first) {
+			s, err = k.fetch(fetching, found.from, found.first, rest, k.builder)
 		}
 		if s != nil {
 			copies = append(copies, s)

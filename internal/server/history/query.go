@@ -122,7 +122,7 @@ func missed(q *pb.HistoryQuery, why string, args ...any) *pb.Error {
 func (h *History) hasGivenUp(files snapshot, after pb.Position) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return !slices.ContainsFunc(files.holes(h.floor), func(hole span) bool { return after.Before(hole.through) && !slices.Contains(h.lost, hole) })
+	return !slices.ContainsFunc(files.holes(h.floor), func(hole span) bool { return after.Before(hole.through) && h.searchOf(hole).failedAt.IsZero() })
 }
 
 func (p *pager) wantsBlock(b *block) bool {

@@ -48,6 +48,7 @@ type Save struct {
 // A chunk is a Save's events, on their way to the disk.
 type chunk struct {
 	span
+	index   uint64 // the Save's
 	events  []*pb.HistoryEvent
 	trims   trimSet // nil unless it has been thinned
 	store   Store   // nil unless some contents are only there
@@ -106,7 +107,9 @@ func (q *queue) discard() {
 
 // Record takes a Save's events, before the store has that Save. One goroutine makes all the calls. It does not wait, but briefly for a flush.
 func (h *History) Record(s Save) {
-	c := &chunk{events: s.List, queued: time.Now()}
+	h.NoteStoreIndex(s.StoreIndex)
+	h.queuedIndex.Store(s.Index)
+	c := &chunk{index: s.Index, events: s.List, queued: time.Now()}
 	c.after = pb.EndOfEntry(s.Revision, max(s.StoreIndex, s.AfterIndex))
 	c.through = pb.EndOfEntry(s.LastRevision, s.Index)
 	if len(h.queue.chunks) == maxQueuedChunks {

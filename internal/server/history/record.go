@@ -36,7 +36,7 @@ func (r *recorder) run(ctx context.Context) {
 			r.abandon()
 		}
 		h.report(err)
-		h.hasRecorded.Store(true)
+		h.recordedIndex.Store(c.index)
 		h.queue.bytes.Add(-c.bytes)
 		c.close()
 		r.noted = nil

@@ -14,6 +14,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -38,6 +39,8 @@ type member struct {
 	isLearner bool
 	guard     func(path string) (readers string) // if it is set, the state has applied all
 	aclSetAt  uint64
+
+	bytesPerSecond int // of the replies that it gets; zero for no limit
 }
 
 var administrator = &pb.Principal{Name: "root", Role: pb.Principal_ADMIN}
@@ -128,6 +131,9 @@ func (m *member) Call(ctx context.Context, to *pb.Address, call *pb.HistoryCall)
 		return nil, io.ErrClosedPipe
 	}
 	reply := h.Serve(ctx, call)
+	if m.bytesPerSecond > 0 && !clock.Sleep(ctx, time.Duration(reply.SizeVT())*time.Second/time.Duration(m.bytesPerSecond)) {
+		return nil, ctx.Err()
+	}
 	return reply, reply.Error.Err()
 }
 

@@ -42,7 +42,7 @@ func (h *History) serve(ctx context.Context, call *pb.HistoryCall) (reply *pb.Hi
 	case !h.await(ctx, func() bool { return h.files.isLoaded || call.Status }) || !h.snapshot().isLoaded: // a call for its status never waits
 		err = overloaded("this replica has yet to load its history")
 	case call.Status:
-		reply.IsCopying = h.IsCopying()
+		reply = h.status(ctx, call.Revision)
 	case call.Settle != nil:
 		err = h.settle(ctx, call.Settle.Value())
 	case call.Copy != nil:
@@ -58,13 +58,6 @@ func (h *History) serve(ctx context.Context, call *pb.HistoryCall) (reply *pb.Hi
 		err = pb.Errorf(pb.Code_INVALID, "this replica does not know that call; upgrade it")
 	}
 	return reply, err
-}
-
-// IsCopying reports whether the history lacks events that peers may have.
-func (h *History) IsCopying() bool {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return !h.hasRecorded.Load() || len(h.unfilled()) > 0
 }
 
 // againIfReplaced repeats a read that the keeper has overtaken.

@@ -198,7 +198,11 @@ func (p *Proxy) hears(replica string) bool {
 
 // CallHistory makes one call of a replica. If there is a reply, the error is that reply's.
 func (p *Proxy) CallHistory(ctx context.Context, to *pb.Address, call *pb.HistoryCall) (*pb.HistoryReply, error) {
-	ctx, cancel := context.WithTimeout(ctx, pb.HistoryCallTime+time.Second)
+	timeout := pb.HistoryCallTime + time.Second
+	if call.Copy != nil {
+		timeout = pb.HistoryCopyTime
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for {
 		conn := p.history.takeIdle(to.Name)

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -126,35 +125,96 @@ func describeAct(replica string, r *pb.AdminRequest) string {
 	return ""
 }
 
-// awaitsHistory refuses, for now, a removal while a member that stays is still copying the history.
-// Otherwise a cell whose members were all replaced in a hurry would lose it. A member that does not answer delays nothing.
+// noteCopying has the replica's status say whether it is copying the history.
+func (r *Replica) noteCopying() {
+	r.history.NoteStoreIndex(r.disk.store.Index())
+	r.node.SetCopyingHistory(r.history.IsCopying())
+}
+
+// A historyStatus is what one member has said of its history.
+type historyStatus struct {
+	name   string
+	leaves bool
+	reply  *pb.HistoryReply // nil if it gave none
+	isSlow bool             // it gave none in time, though it is in touch with this replica
+}
+
+// needs reports whether a member that has answered may lack events that another has.
+func (s historyStatus) needs(other string) bool {
+	if s.reply.Sources == nil {
+		return s.reply.IsCopying
+	}
+	return !slices.Contains(s.reply.Sources.Exhausted, other)
+}
+
+// awaitsHistory refuses a removal, for now, that might lose some of the history.
 func (r *Replica) awaitsHistory(request *pb.AdminRequest) *pb.Error {
 	leavers := append([]string{request.Remove}, request.RemoveTogether...)
-	members, _ := r.proxy.Replicas()
-	leaves := func(m *pb.Address) bool { return slices.Contains(leavers, m.Name) }
-	if !slices.ContainsFunc(members, leaves) {
+	if request.Remove == "" && len(request.RemoveTogether) == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(r.ctx, actWait)
-	defer cancel()
+	var members []*pb.Address
+	var silent []string
+	var revision uint64
+	r.inputs.ask(func(now clock.Instant) {
+		members, silent = r.node.Replicas(), r.node.SilentReplicas(now)
+		_, revision = r.node.Guards(nil, "")
+	})
+	if !slices.ContainsFunc(members, func(m *pb.Address) bool { return slices.Contains(leavers, m.Name) }) {
+		return nil
+	}
+	statuses := make([]historyStatus, len(members))
 	var asking sync.WaitGroup
-	var copier, source atomic.Pointer[pb.Address]
-	for _, m := range members {
+	for i, m := range members {
 		asking.Go(func() {
-			switch reply, err := r.proxy.CallHistory(ctx, m, &pb.HistoryCall{Status: true}); {
-			case err != nil:
-			case leaves(m):
-				source.Store(m)
-			case reply.IsCopying:
-				copier.Store(m)
+			isInTouch, wait := !slices.Contains(silent, m.Addr), actWait
+			if isInTouch {
+				wait = pb.HistoryCallTime
 			}
+			ctx, cancel := context.WithTimeout(r.ctx, wait)
+			defer cancel()
+			reply, _ := r.proxy.CallHistory(ctx, m, &pb.HistoryCall{Status: true, Revision: revision})
+			statuses[i] = historyStatus{m.Name, slices.Contains(leavers, m.Name), reply, reply == nil && isInTouch && ctx.Err() != nil}
 		})
 	}
 	asking.Wait()
-	if copier.Load() == nil || source.Load() == nil {
+	for _, s := range statuses {
+		if s.leaves {
+			if err := mayLeave(s, statuses); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// mayLeave refuses while a member that stays is copying what the leaver may have, or while none of them is known to have all of that.
+// A leaver that does not answer is waited for only in the second case, and only until it has been silent for a minute.
+func mayLeave(leaver historyStatus, all []historyStatus) *pb.Error {
+	if leaver.reply.GetError() != nil { // it cannot read its own
 		return nil
 	}
-	return pb.Errorf(pb.Code_OVERLOADED, "%s is still copying the history, for which %s may be needed; wait, or stop that one", copier.Load().Name, source.Load().Name)
+	isUp := leaver.reply != nil || leaver.isSlow
+	hasStayer, isSpare := false, false
+	for _, s := range all {
+		hasStayer = hasStayer || !s.leaves
+		switch {
+		case s.leaves:
+		case s.isSlow && isUp:
+			return pb.Errorf(pb.Code_OVERLOADED, "%s has yet to say whether it is copying the history, for which %s may be needed", s.name, leaver.name)
+		case s.reply == nil || s.reply.Error != nil:
+		case !s.needs(leaver.name):
+			isSpare = true
+		case !isUp:
+			isSpare = isSpare || slices.Contains(s.reply.Sources.GetSilent(), leaver.name)
+		case s.reply.IsCopying:
+			return pb.Errorf(pb.Code_OVERLOADED, "%s is still copying the history, for which %s may be needed; wait, or stop that one", s.name, leaver.name)
+		}
+	}
+	if isSpare || !hasStayer { // the node refuses to remove them all
+		return nil
+	}
+	return pb.Errorf(pb.Code_OVERLOADED, "%s may have the only copy of some of the history; wait until that has been copied, or until it has been stopped for a minute", leaver.name)
 }
 
 // historyCell is the replica as its history sees it.

@@ -30,3 +30,43 @@ func TestAProxyMayAskOnlyForAClientsHistory(t *testing.T) {
 		}
 	}
 }
+
+func TestNoMemberLeavesWithTheOnlyCopyOfTheHistory(t *testing.T) {
+	var (
+		whole     = historyStatus{reply: &pb.HistoryReply{}}
+		down      = historyStatus{}
+		slow      = historyStatus{isSlow: true}
+		broken    = historyStatus{reply: &pb.HistoryReply{Error: pb.Errorf(pb.Code_OVERLOADED, "not loaded")}}
+		copying   = historyStatus{reply: &pb.HistoryReply{IsCopying: true, Sources: &pb.HistorySources{}}}
+		copying08 = historyStatus{reply: &pb.HistoryReply{IsCopying: true}}
+		unasked   = historyStatus{reply: &pb.HistoryReply{Sources: &pb.HistorySources{}}}
+		exhausted = historyStatus{reply: &pb.HistoryReply{Sources: &pb.HistorySources{Exhausted: []string{"old"}}}}
+		givenUp   = historyStatus{reply: &pb.HistoryReply{Sources: &pb.HistorySources{Silent: []string{"old"}}}}
+	)
+	for i, c := range []struct {
+		leaver  historyStatus
+		stayers []historyStatus
+		want    bool
+	}{
+		{whole, []historyStatus{whole, down}, true},
+		{whole, []historyStatus{exhausted}, true},
+		{whole, []historyStatus{whole, unasked}, true},
+		{whole, []historyStatus{whole, copying}, false},
+		{whole, []historyStatus{whole, copying08}, false},
+		{whole, []historyStatus{whole, slow}, false},
+		{whole, []historyStatus{unasked}, false},
+		{whole, []historyStatus{givenUp}, false},
+		{whole, []historyStatus{down}, false},
+		{whole, []historyStatus{broken}, false},
+		{slow, []historyStatus{whole, copying}, false},
+		{down, []historyStatus{whole, copying}, true},
+		{down, []historyStatus{copying}, false},
+		{down, []historyStatus{givenUp}, true},
+		{broken, []historyStatus{broken}, true},
+	} {
+		c.leaver.name, c.leaver.leaves = "old", true
+		if err := mayLeave(c.leaver, append(c.stayers, c.leaver)); (err == nil) != c.want {
+			t.Errorf("case %d: got %v", i, err)
+		}
+	}
+}

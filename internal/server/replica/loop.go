@@ -173,6 +173,7 @@ func (r *Replica) refresh(now clock.Instant) {
 	r.publishCell()
 	r.publishLineage(now)
 	r.silent.Store(new(r.node.SilentReplicas(now)))
+	r.noteCopying()
 	r.status.Store(r.node.Status(now))
 	r.peers.connect(r.ctx, r.node.Replicas())
 	r.publishMetrics(now)
