@@ -148,6 +148,10 @@ func (h *History) Next(ctx context.Context) (records []Record, err error) {
 		return nil, nil
 	}
 	h.query = &pb.HistoryQuery{Path: q.Path, Recursive: q.Recursive, SinceTime: q.SinceTime, After: page.Through, Wait: !page.More}
+	if !page.More && h.rest.Since.Before(time.Now()) { // all that follows is later, whatever the master's clock says
+		h.query.SinceTime = 0
+		h.rest.Since = time.Time{}
+	}
 	h.rest.After = cursorOf(page.Through.Value())
 	h.rest.Last = 0
 	if !page.More && !h.rest.Follow {

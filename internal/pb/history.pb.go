@@ -601,7 +601,7 @@ type HistoryQuery struct {
 	Path      string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	Recursive bool                   `protobuf:"varint,2,opt,name=recursive,proto3" json:"recursive,omitempty"`
 	After     *HistoryPosition       `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
-	SinceTime uint64                 `protobuf:"varint,4,opt,name=since_time,json=sinceTime,proto3" json:"since_time,omitempty"` // leave out what happened before this
+	SinceTime uint64                 `protobuf:"varint,4,opt,name=since_time,json=sinceTime,proto3" json:"since_time,omitempty"` // begin at the first event, at any path, that is no older than this
 	Last      uint32                 `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`                            // begin no further back than so many events
 	Wait      bool                   `protobuf:"varint,6,opt,name=wait,proto3" json:"wait,omitempty"`                            // hold the answer, for a second at most, while there is no event
 	// Give only what is needed to undo all that followed this revision: imports, trims, and

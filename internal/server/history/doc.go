@@ -13,7 +13,7 @@
 //	usage.go     finds the subtrees that are over their share, and trims.go says what they have lost
 //	serve.go     takes calls, and has administrators' acts logged, which acts.go keeps until then
 //	purge.go     waits for every replica to erase
-//	query.go     makes a page of events, and rights.go says who may see each
+//	query.go     makes a page of events, since.go finds where a time begins, and rights.go says who may see each
 //
 // A hole that no replica can fill is shown as a gap. No contents are given from before one, since it may hide a purge.
 package history

@@ -260,25 +260,41 @@ func (h *History) expiry() uint64 {
 	return timeOfDay() - min(uint64(h.cfg.Age.Milliseconds()), timeOfDay())
 }
 
-// expire drops files in order, so that a master whose clock is behind cannot have earlier events dropped.
-// But a file with no events is dated by when it was written, which says nothing of those that follow.
+// expire drops files in order.
 func (k *keeper) expire(ctx context.Context) error {
-	segments, expired := k.snapshot().segments, 0
-	for i, s := range segments {
-		isExpired := s.newest < k.expiry()
-		if s.isOpen || !isExpired && slices.ContainsFunc(s.blocks, func(b block) bool { return b.recordBytes > 0 }) {
-			break
-		}
-		if isExpired {
-			expired = i + 1
-		}
-	}
+	segments := k.snapshot().segments
+	expired := k.countExpired(segments)
 	for _, s := range segments[:expired] {
 		if err := k.dropOldest(ctx, s); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// countExpired returns how many of the first files are too old. If an old file follows one that is not, some clock was wrong.
+// The later is believed only if the earlier is dated in the future, or if the old ones span more time than those that hold them up.
+// So a master whose clock is behind cannot have earlier events dropped, and one whose clock is ahead cannot have later ones kept.
+func (k *keeper) countExpired(segments []*segment) (expired int) {
+	expiry, future := k.expiry(), timeOfDay()+k.segmentTime()
+	var held, old uint64 // the time that each kind spans, since the last file that goes
+	isHeld := false
+	for i, s := range segments {
+		switch {
+		case s.isOpen:
+			return expired
+		case s.newest < expiry:
+			if old += s.newest - s.oldest; !isHeld || old > held+k.segmentTime()/2 {
+				expired = i + 1
+				held, old, isHeld = 0, 0, false
+			}
+		case s.oldest > future:
+		case isHeld || s.hasEvents(): // a file with none is dated by when it was written, which says nothing of those that follow
+			held += s.newest - s.oldest
+			isHeld = true
+		}
+	}
+	return expired
 }
 
 func (k *keeper) dropOldest(ctx context.Context, s *segment) error {

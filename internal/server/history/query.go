@@ -28,6 +28,7 @@ type pager struct {
 	viewer  *viewer // nil for an administrator
 
 	after    pb.Position
+	since    pb.Position // the query's time leaves out all through this
 	reached  pb.Position // all through this has been looked at
 	events   []*pb.HistoryEvent
 	bytes    int
@@ -59,11 +60,8 @@ func (p *pager) page() (*pb.HistoryPage, error) {
 	if err := p.viewer.permitRoot(); err != nil {
 		return nil, err
 	}
-	for _, s := range p.files.segments {
-		if s.newest >= p.query.SinceTime {
-			break
-		}
-		p.after = later(p.after, s.through)
+	if err := p.skipToTime(); err != nil {
+		return nil, err
 	}
 	if search, err := p.skipToLast(); err != nil || search != nil {
 		return p.unfinished(search), err
@@ -126,11 +124,11 @@ func (h *History) hasGivenUp(files snapshot, after pb.Position) bool {
 }
 
 func (p *pager) wantsBlock(b *block) bool {
-	return p.after.Before(b.Through.Value()) && b.Newest >= p.query.SinceTime && (b.HasSubtreeEvents || b.mayHave(p.query.Path, p.query.Recursive))
+	return later(p.after, p.since).Before(b.Through.Value()) && (b.HasSubtreeEvents || b.mayHave(p.query.Path, p.query.Recursive))
 }
 
 func (p *pager) wantsRecord(r *record) bool {
-	return p.after.Before(r.at) && (p.query.Covers(r.path) || r.reachesBelow() && name.IsWithin(p.query.Path, r.path))
+	return later(p.after, p.since).Before(r.at) && (p.query.Covers(r.path) || r.reachesBelow() && name.IsWithin(p.query.Path, r.path))
 }
 
 // skipToLast counts events back from the end, if the query wants only the last few. It counts
@@ -315,7 +313,7 @@ func (p *pager) addUnjudged(e *pb.HistoryEvent) {
 func (p *pager) addRecord(r *record, loadContents func() ([]byte, error)) error {
 	e, err := r.event()
 	q := p.query
-	if err != nil || e.Time < q.SinceTime {
+	if err != nil {
 		return err
 	}
 	isUndone := e.Old != nil && e.Old.Generation <= q.AsOf

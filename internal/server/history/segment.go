@@ -37,6 +37,10 @@ func (s *segment) size() int64 {
 	return s.blocks[len(s.blocks)-1].end()
 }
 
+func (s *segment) hasEvents() bool {
+	return slices.ContainsFunc(s.blocks, func(b block) bool { return b.recordBytes > 0 })
+}
+
 func (s *segment) addBlock(b block) {
 	if len(s.blocks) == 0 {
 		s.after, s.oldest = b.After.Value(), b.Oldest
