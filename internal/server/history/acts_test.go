@@ -2,6 +2,7 @@ package history_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"github.com/tallowmere/bastion/internal/ops/admin"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/server/replica"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 // acts returns the details of the administrators' events that have some text.
@@ -90,4 +92,29 @@ func TestAnActWhileThereIsNoMasterOutlastsARestart(t *testing.T) {
 		is(t, c.Restart(i), nil)
 	}
 	c.until("the vouch is logged", func() bool { return len(c.acts("vouch")) == 2 })
+}
+
+func TestKnownIssueAnActWhileThereIsNoMasterIsLostWithItsDisk(t *testing.T) {
+	c := startCell(t, 3, replica.Config{})
+	status, err := c.AwaitHealthy()
+	is(t, err, nil)
+	is(t, c.Replicas[1].Abort(), nil)
+	is(t, c.Replicas[2].Abort(), nil)
+	nc, _, err := wire.Dial(c.ctx, wire.DialerFrom(nil), c.Replicas[0].Addr(), &pb.Hello{Role: pb.Hello_ADMIN, Cell: status.Cell})
+	is(t, err, nil)
+	defer nc.Close()
+	reply := &pb.AdminReply{}
+	is(t, wire.WriteMessage(nc, &pb.AdminRequest{VouchEmpty: true}), nil)
+	is(t, wire.ReadMessage(nc, reply), nil)
+	is(t, reply.Error.Err(), nil)
+	is(t, c.Replicas[0].Abort(), nil) // for good
+	is(t, c.Restart(1), nil)
+	is(t, c.Restart(2), nil)
+	c.do(write("/later", "v"))
+	knownbug.Expect(t, func() error {
+		if len(c.acts("vouch")) == 0 {
+			return errors.New("the vouch is not in the history")
+		}
+		return nil
+	})
 }

@@ -1,0 +1,107 @@
+package history
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"testing"
+	"testing/synctest"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallowmere/bastion/internal/core/state"
+	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
+)
+
+// trim has a member that is down drop the events of a path, as it would for want of room.
+func (m *member) trim(path string) {
+	h := New(m.cfg, m)
+	err := h.load()
+	if err == nil {
+		err = newKeeper(h).rewrite(m.rig.t.Context(), h.snapshot().segments, func(r *record) bool { return r.path == path })
+	}
+	if err != nil {
+		m.rig.t.Fatal(err)
+	}
+}
+
+func TestKnownIssueWhatEachReplicaHasKeptOfTrimmedRevisionsIsNotJoined(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 2, Config{})
+		r.save(put("/a", "v"), put("/b", "v"), put("/a", "w"), put("/b", "w"))
+		for _, m := range r.members {
+			m.stop()
+			m.trim("/" + m.name)
+		}
+		for _, m := range r.members {
+			m.start()
+		}
+		r.idle(10 * retryLost)
+		knownbug.Expect(t, func() error {
+			if got := r.members[0].count("/"); got[pb.HistoryEvent_PUT] != 4 {
+				return fmt.Errorf("it has %v, and its peer has the rest", got)
+			}
+			return nil
+		})
+	})
+}
+
+func TestKnownIssueAMemberMayLeaveWithWhatTheOthersHaveTrimmed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 2, Config{})
+		r.save(put("/a", "v"), put("/b", "v"))
+		leaver, stayer := r.members[0], r.members[1]
+		leaver.stop()
+		stayer.stop()
+		stayer.trim("/a")
+		stayer.start()
+		r.save()
+		knownbug.Expect(t, func() error {
+			if !stayer.needs(leaver.name) {
+				return errors.New("it says that it needs nothing of the only replica that has /a's event")
+			}
+			return nil
+		})
+	})
+}
+
+func TestKnownIssueAPurgeThatEveryPeerHasForgottenIsNotObeyed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 2, Config{})
+		r.save(put("/keys/db", "hunter2"))
+		r.save(put("/keys/db", "rotated"))
+		peer, late := r.members[0], r.members[1]
+		late.stop()
+		r.save(change{op: pb.HistoryEvent_PURGE, path: "/keys"})
+		peer.stop()
+		peer.cfg.FS = vfs.NewMem()
+		peer.start()
+		late.start()
+		r.idle(3 * retryLost)
+		knownbug.Expect(t, func() error {
+			if bytes.Contains(late.disk(), []byte("hunter2")) {
+				return errors.New("the secret is still on the disk of the replica that was down")
+			}
+			return nil
+		})
+	})
+}
+
+func TestKnownIssueASaveOfTooManyEventsLeavesAHole(t *testing.T) {
+	st := state.New()
+	for index := uint64(1); index < 700; index++ {
+		b := &pb.Batch{}
+		for range 400 {
+			b.Commands = append(b.Commands, &pb.Command{Act: &pb.Act{Id: 1}})
+		}
+		st.NoteEventsOf(index)
+		st.Apply(0, b)
+	}
+	knownbug.Expect(t, func() error {
+		if events := st.TakeChanges().Events; events.AfterIndex != 0 {
+			return fmt.Errorf("the events through entry %d have gone, at every path", events.AfterIndex)
+		}
+		return nil
+	})
+}
