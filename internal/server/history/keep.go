@@ -395,6 +395,9 @@ func (k *keeper) trimOldest(ctx context.Context, segments []*segment, sample int
 			break
 		}
 		over, stride := 0, max(len(s.blocks)/sample, 1)
+		if slices.ContainsFunc(s.blocks, func(b block) bool { return b.end()-b.offset > s.size()/sampledBlocks }) {
+			stride = 1 // a sample could miss the block that matters
+		}
 		isWorthWriting := func() bool { return float64(over*stride) > part*float64(s.size()) }
 		err := k.eachRecordUntil(s, stride, isWorthWriting, func(r *record) {
 			if isOver(r) {

@@ -153,3 +153,22 @@ func TestAReplicaThatIsCopyingRefusesNobodyARight(t *testing.T) {
 		}
 	})
 }
+
+// A sample of a file's blocks can miss the one that has nearly all its bytes.
+func TestTheOldestEventIsTrimmedFirstThoughItFollowsManySmallBlocks(t *testing.T) {
+	for small := range 24 {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t, 1, Config{Bytes: MinBytes})
+			for range small {
+				r.save(put("/other", "v"))
+			}
+			r.save(put("/f", strings.Repeat("the first value", 10<<10)))
+			for range 20 {
+				r.save(put("/f", strings.Repeat("v", 200<<10)))
+			}
+			if strings.Contains(string(r.members[0].disk()), "the first value") {
+				t.Errorf("after %d small blocks, it has been kept", small)
+			}
+		})
+	}
+}
