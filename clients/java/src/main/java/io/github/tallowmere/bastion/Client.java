@@ -231,7 +231,10 @@ public final class Client implements AutoCloseable {
   }
 
   private Json ask(String method, Json request, long deadline) throws InterruptedException {
-    var reply = call(method, request).run(deadline, this::checkOpen).reply();
+    var reply = call(method, request).run(deadline, () -> {
+      checkOpen();
+      checkCellHasOurPast();
+    }).reply();
     checkCellHasOurPast();
     return reply;
   }

@@ -111,6 +111,9 @@ final class Connection {
   }
 
   private void work(Selector selector, long selectedAt) throws IOException {
+    if (socket == null && lane == Lane.CALLS && server.isHandshakeToBeAwaited()) {
+      return;
+    }
     if (socket == null) {
       dial(selector);
     }
@@ -119,6 +122,7 @@ final class Connection {
     if (connectedAt == Clock.NEVER && socket.finishConnect()) {
       connectedAt = Clock.SYSTEM.steady();
       heard(connectedAt);
+      server.noteConnected();
     }
     if (connectedAt != Clock.NEVER) {
       if (selector.selectedKeys().contains(key)) {
@@ -236,7 +240,7 @@ final class Connection {
 
   /** Returns whether it has anything to time. */
   boolean isBusy() {
-    return askedAt != Clock.NEVER || !protocol.isIdle();
+    return protocol == null || askedAt != Clock.NEVER || !protocol.isIdle();
   }
 
   void close(Throwable why) {

@@ -53,6 +53,7 @@ final class Exchange {
   }
 
   void answer(Response answer) {
+    server.wasUnreachable = false;
     if (end(answer, null)) {
       onEnd.accept(this);
     }

@@ -40,7 +40,6 @@ record Outcome(Server server, Verdict verdict, Moment sent, String cellId, Json 
     if (exchange.response() == null) {
       return ofFailure(servers, exchange.server, exchange.failure());
     }
-    exchange.server.wasUnreachable = false;
     try {
       return ofResponse(servers, exchange);
     } catch (IllegalArgumentException | ClassCastException e) {

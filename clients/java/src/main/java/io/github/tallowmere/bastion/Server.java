@@ -23,7 +23,7 @@ final class Server {
   /** When it last gave the cell's answer to a call. */
   volatile long servedAt = Long.MIN_VALUE;
 
-  /** Whether it has refused or ignored a connection since the last lease, and has answered nothing since. */
+  /** Whether it has refused or ignored a connection, and has given no response since. */
   volatile boolean wasUnreachable;
 
   /** Whether it need not be asked again soon if it has replaced our cell. */
@@ -107,6 +107,22 @@ final class Server {
   /** Returns the failure after which it is not yet to be dialled again, or null. */
   synchronized Throwable pausedBy() {
     return Clock.SYSTEM.steady() < redialAt && failedUnder == context() ? failure : null;
+  }
+
+  /** Returns whether the cell may be crowded, and a handshake for renewals is under way here, which a second one can then resume. */
+  boolean isHandshakeToBeAwaited() {
+    if (!isSecure || !servers.signs.isInJeopardy()) {
+      return false;
+    }
+    synchronized (this) {
+      return connections.stream().anyMatch(connection -> connection.lane == Lane.RENEWALS && !connection.established && !connection.isSilent());
+    }
+  }
+
+  void noteConnected() {
+    if (wasUnreachable) {
+      servers.signs.give();
+    }
   }
 
   void noteRoundTrip(long time) {

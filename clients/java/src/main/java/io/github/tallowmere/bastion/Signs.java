@@ -27,7 +27,6 @@ final class Signs {
     lease = granted.toNanos();
     window = 0;
     dialAt = 0;
-    servers.all().forEach(server -> server.wasUnreachable = false);
   }
 
   /** Notes that a server has turned away a handshake or a renewal for want of time. It returns when to dial again. */
@@ -47,14 +46,8 @@ final class Signs {
   void noteOverdue(Exchange renewal) {
     long now = Clock.SYSTEM.steady();
     var server = renewal.server;
-    if (now - Timing.PATIENCE < renewal.connection.connectedAt) {
-      return;
-    }
-    if (server.wasUnreachable) {
-      give();
-    }
     boolean isDue = probe == null || now - probe.sent.steady() >= 2 * Timing.SECOND;
-    if (isDue && session != null && session.isInJeopardy() && !renewal.connection.isSilent()) {
+    if (isDue && isInJeopardy() && renewal.wasTransmitted() && !renewal.connection.isSilent()) {
       if (probe != null && probe.connection != null) {
         probe.cancel();
       }
@@ -70,7 +63,12 @@ final class Signs {
     }
   }
 
-  private void give() {
+  boolean isInJeopardy() {
+    return session != null && session.isInJeopardy();
+  }
+
+  /** Gives the session a sign. */
+  void give() {
     if (session != null) {
       session.noteSignOfLife();
     }

@@ -12,6 +12,7 @@ import io.github.tallowmere.bastion.BastionException.Kind;
 import io.github.tallowmere.bastion.Lease.State;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +39,7 @@ final class RefusalChecks {
     final Map<String, Handler> handlers = new ConcurrentHashMap<>();
     final List<String> calls = new CopyOnWriteArrayList<>();
     final AtomicInteger sessions = new AtomicInteger();
-    final HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    final HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.9", 0), 0); // so that no outgoing connection takes its port while it is stopped
     volatile String lease = "{\"renew\": \"0.2s\", \"safe\": \"60s\", \"giveUp\": \"90s\", \"granted\": \"60s\"}";
 
     Fake() throws IOException {
@@ -61,7 +62,7 @@ final class RefusalChecks {
     }
 
     Client connect() throws InterruptedException {
-      return Client.builder("127.0.0.1:" + server.getAddress().getPort()).timeout(LONG).connect();
+      return Client.builder("127.0.0.9:" + server.getAddress().getPort()).timeout(LONG).connect();
     }
 
     long count(String method) {
@@ -143,6 +144,21 @@ final class RefusalChecks {
       }
       eventually(() -> session.lease().state() == State.EXPIRED);
       equal(!isOverloaded || System.nanoTime() - began > 6_000_000_000L, true);
+    }
+  }
+
+  void testSessionWaitsOnForAServerThatTakesConnectionsAgain() throws Exception {
+    var fake = new Fake();
+    fake.lease = "{\"renew\": \"0.2s\", \"safe\": \"0.5s\", \"giveUp\": \"6s\", \"granted\": \"0.5s\"}";
+    var session = fake.connect().session();
+    var address = fake.server.getAddress();
+    fake.server.stop(0);
+    Thread.sleep(2000);
+    try (var crowded = new ServerSocket(address.getPort(), 500, address.getAddress())) {
+      long back = System.nanoTime();
+      crowded.accept();
+      eventually(() -> session.lease().state() == State.EXPIRED);
+      equal(System.nanoTime() - back > 5_000_000_000L, true);
     }
   }
 
