@@ -482,6 +482,17 @@ class Cache(SessionTest):
         self.packed(3, 2, 3, changes=b"\1\1c", cacheable=False)
         self.assertEqual((self.names(), self.requests(), self.cached("/d/")), ("abc", [], None))
 
+    def test_reads_that_shared_one_do_not_cache_what_it_could_not(self):
+        self.read("/d/")
+        self.answer(self.sent(), 1, not_dir=True)
+        self.invalidate("/d/")
+        for _ in range(3):
+            self.read("/d/")
+        for _ in range(2):
+            self.answer(self.sent(), 1, cacheable=False, unchanged=True, not_dir=True)
+        self.assertResults(1, 1, 1, 1)
+        self.assertIsNone(self.cached("/d/"))
+
     def test_changes_that_do_not_fit_have_the_listing_read_afresh(self):
         self.read("/d/")
         self.packed(1, 0, 2, page="ab")

@@ -17,7 +17,7 @@ const FreeingVersion = 9
 // maxShrunkCounter is the longest counter that a shrunk node keeps in memory, where an ADD needs it. It is not charged.
 const maxShrunkCounter = 32
 
-// onlyFrees reports whether the draft makes no node, and no node's contents or ACL larger.
+// onlyFrees reports whether the draft makes no node, and no node's contents or ACL larger, and brings no longer counter into memory.
 func (d *draft) onlyFrees() bool {
 	for e := range d.edits.made {
 		if e.next == nil {
@@ -26,8 +26,16 @@ func (d *draft) onlyFrees() bool {
 		if !e.old.sameInstance(e.next) || e.next.size() > e.old.size() || e.next.aclBytes() > e.old.aclBytes() {
 			return false
 		}
+		if e.old.isChargedToDisk() && e.next.size() > maxShrunkCounter && e.next.isCounter() {
+			return false
+		}
 	}
 	return true
+}
+
+func (n *node) isCounter() bool {
+	_, isNumber := pb.ParseCounter(n.contents)
+	return isNumber && !n.isExternal()
 }
 
 func (n *node) aclBytes() int {
@@ -65,7 +73,7 @@ func (n *node) isChargedToDisk() bool { return n.size() > inlineBytes || n.isShr
 // keepOnDisk takes a draft's own node, whose contents are new.
 func (n *node) keepOnDisk() {
 	n.count = shrunkMark
-	if _, isCounter := pb.ParseCounter(n.contents); !isCounter || len(n.contents) > maxShrunkCounter {
+	if !n.isCounter() {
 		n.count |= uint32(len(n.contents))
 	}
 }

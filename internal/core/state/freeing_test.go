@@ -134,6 +134,10 @@ func TestContentsThatShrinkOverTheCapStayOutOfMemory(t *testing.T) {
 	if n := put(strings.Repeat("x", inlineBytes)); !n.isExternal() || n.size() != inlineBytes {
 		t.Errorf("the node is %+v", n)
 	}
+	padded := &pb.Op{Kind: pb.Op_WRITE, Path: "/f", Contents: fmt.Appendf(nil, "%40d", 41)}
+	if err := c.native(padded); err == nil {
+		t.Errorf("a counter that must be in memory is %+v", c.tree.get("/f"))
+	}
 	put("41")
 	if err := c.native(&pb.Op{Kind: pb.Op_ADD, Path: "/f", Delta: 1}); err != nil || c.tree.get("/f").contents != "42" {
 		t.Errorf("the counter holds %q: %v", c.tree.get("/f").contents, err)

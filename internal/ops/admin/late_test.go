@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/net/wire"
@@ -115,6 +116,9 @@ func TestProxyLeavesItsCellWhenTheRestorationAnswersLate(t *testing.T) {
 		return strings.Contains(p.Welcome(&pb.Hello{}).GetError().GetMessage(), "has been restored")
 	})
 	expect.Eventually(t, "it has left its master", func() bool { return p.Master() == "" && p.Ready() != nil })
+	brief, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	expect.That(bastion.Dial(brief, p.Addr())).Fails(t, context.DeadlineExceeded) // it gives no other address
 }
 
 func canceled() context.Context {

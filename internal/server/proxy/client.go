@@ -26,6 +26,9 @@ func (p *Proxy) Welcome(hello *pb.Hello) *pb.Welcome {
 	defer p.newcomers.Unlock()
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if p.replaced != nil {
+		return &pb.Welcome{Error: p.replaced} // a caller would learn the old cell's addresses from any more
+	}
 	w := &pb.Welcome{Cell: p.cell, CellId: p.relay.Cell(), Replicas: p.replicas, NoMaster: p.relay.NoMaster(), TakesFragments: true}
 	if p.standalone && w.CellId == 0 && hello.Cell != "" && hello.Cell != w.Cell {
 		w.Cell, w.Replicas = "", nil // they may be a stray's, and the caller must not conclude that its own cell has been replaced
@@ -37,8 +40,6 @@ func (p *Proxy) Welcome(hello *pb.Hello) *pb.Welcome {
 		w.Error = pb.Errorf(pb.Code_INVALID, "this is a proxy, not a replica")
 	case p.refusesRole(hello):
 		w.Error = errAdminAtPort
-	case p.replaced != nil:
-		w.Error = p.replaced
 	case p.relay.Draining():
 		w.Error = errDraining
 	case w.Cell == "", w.CellId == 0 && hello.CellId != 0:

@@ -19,6 +19,7 @@ import itertools
 import random
 from collections import OrderedDict
 from collections.abc import Callable
+from dataclasses import replace
 from typing import NamedTuple
 
 from .. import errors
@@ -233,6 +234,8 @@ class Reader:
         if isinstance(result, errors.Error):
             self._send_each(entry, reads)
             return
+        # The read itself has kept what may be kept. If nothing had changed, its result is an older reply, with that one's leave to cache.
+        result = replace(result, message=replace(result.message, cacheable=False))
         for call in reads:
             self._finish_from_cache(call, result)
 
