@@ -21,7 +21,5 @@ func (c *Client) forward(ctx context.Context, r *pb.Request) (*pb.Reply, error) 
 	if r.Change == nil {
 		return c.query(ctx, r)
 	}
-	return call(ctx, c, func(now clock.Instant, done func(*pb.Reply, error)) *session.Call {
-		return c.driver.session.Change(now, r.Change.Txn, done)
-	})
+	return c.sendTxn(ctx, r.Change.Txn)
 }

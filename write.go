@@ -106,17 +106,22 @@ func (c *Client) Transact(ctx context.Context, ops ...Op) (Results, error) {
 			return Results{}, pb.Errorf(pb.Code_INVALID, "step %d has %s", i, op.invalid)
 		}
 	}
-	reply, err := call(ctx, c, func(now clock.Instant, done func(*pb.Reply, error)) *session.Call {
-		if deadline, ok := ctx.Deadline(); ok {
-			return c.driver.session.ChangeBy(now, now.Add(min(time.Until(deadline), time.Hour)), txn, done)
-		}
-		return c.driver.session.Change(now, txn, done)
-	})
+	reply, err := c.sendTxn(ctx, txn)
 	if err != nil {
 		return Results{}, err
 	}
 	paths, sums, err := txn.ReadResults(reply)
 	return Results{reply.Revision, paths, sums}, err
+}
+
+// sendTxn tells the session of the context's deadline, so that a change with no hope of it is refused.
+func (c *Client) sendTxn(ctx context.Context, txn *pb.Txn) (*pb.Reply, error) {
+	return call(ctx, c, func(now clock.Instant, done func(*pb.Reply, error)) *session.Call {
+		if deadline, ok := ctx.Deadline(); ok {
+			return c.driver.session.ChangeBy(now, now.Add(min(time.Until(deadline), time.Hour)), txn, done)
+		}
+		return c.driver.session.Change(now, txn, done)
+	})
 }
 
 // Write replaces a file's contents, creating it if need be, and returns its new Generation.

@@ -735,6 +735,37 @@ class ShedTest(SessionTest):
         self.write()
         self.sent()
 
+    def offer(self, per_step: int, cost: int, trip: int) -> list[object]:
+        """Write every 20 ms to a cell that makes changes in order, and return the results of the last four seconds of eight."""
+        replies: list[tuple[int, m.Request]] = []
+        calls: list[tuple[int, Call]] = []
+        free_at = 0
+        for step in range(400):
+            if step == 200:
+                self.results.clear()
+            calls += [(self.now + SECOND, self.write()) for _ in range(per_step)]
+            for request in self.requests():
+                free_at = max(free_at, self.now) + cost
+                replies.append((free_at + trip, request))
+            self.wait(0.02)
+            while replies and replies[0][0] <= self.now:
+                self.reply(replies.pop(0)[1])
+            while calls and calls[0][0] <= self.now:
+                self.step(self.session.cancel, calls.pop(0)[1], errors.Unavailable("late"))
+        return list(self.results)
+
+    def assert_only_the_excess_fails(self, results: list[object], possible: int) -> None:
+        self.assertGreater(sum(isinstance(result, m.Reply) for result in results), possible * 4 // 5)
+        self.assertFalse([result for result in results if isinstance(result, errors.UnknownOutcome)][:1])
+        self.assertGreaterEqual(min(result.retry_after for result in results if isinstance(result, errors.Overloaded)), 0.01)
+
+    def test_only_the_excess_fails_when_the_lanes_are_full(self) -> None:
+        self.session._calls.changes.limit = 50
+        self.assert_only_the_excess_fails(self.offer(7, 0, SECOND // 5), 4 * 250)
+
+    def test_only_the_excess_fails_on_a_narrow_link(self) -> None:
+        self.assert_only_the_excess_fails(self.offer(2, SECOND // 50, 0), 4 * 50)
+
 
 class WaitsOnTest(SessionTest):
     """L6. A lease and a grace period are 57 s."""

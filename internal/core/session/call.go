@@ -36,6 +36,9 @@ var ErrOverloaded = pb.Errorf(pb.Code_OVERLOADED, "the cell is overloaded; send 
 // An Overload is ErrOverloaded, with how long to leave before another try.
 type Overload struct{ RetryAfter time.Duration }
 
+// overload never says to try again at once, however little time its caller had.
+func overload(retryAfter time.Duration) Overload { return Overload{max(retryAfter, minBackoff)} }
+
 func (Overload) Error() string { return ErrOverloaded.Error() }
 func (Overload) Unwrap() error { return ErrOverloaded }
 
@@ -46,7 +49,7 @@ type Call struct {
 	done       func(*pb.Reply, error) // called once
 	window     *window                // nil if it need not wait its turn
 	deadline   clock.Instant          // zero if it has none; only a change has one
-	timeout    time.Duration          // what was left until then when it was dispatched
+	timeout    time.Duration          // what was left until then when it was submitted
 	mayBlock   bool                   // it may rightly go unanswered for long
 	generation uint64                 // for a read: its entry's, from before it was sent (C4)
 	known      *Answer                // for a read: the answer that it says it has, if any
@@ -64,6 +67,7 @@ type Call struct {
 
 	submittedAt  clock.Instant // only if it is in the backlog
 	dispatchedAt clock.Instant
+	among        int  // changes that were on their way then
 	hasMoved     bool // since it was last sent
 }
 
@@ -104,6 +108,7 @@ type callTable struct {
 	refused   []*Call // by an overloaded cell; all go again at retryAt
 	retryAt   clock.Instant
 	shedLimit shedLimit
+	trip      tripMeter
 	backlog   *backlog.Queue // of the changes that may be shed and have no deadline; nil until there has been one
 }
 
@@ -147,7 +152,13 @@ func (t *callTable) submit(c *Call) *Call {
 // admit returns why a change must be turned away unsent, or nil. It counts one that may be shed in the backlog.
 func (t *callTable) admit(c *Call) error {
 	if !t.shedLimit.admit(t.lease.now, c.deadline, t.changes.taken()) {
-		return Overload{t.shedLimit.timeout / 2}
+		return overload(t.shedLimit.timeout / 2)
+	}
+	if c.deadline != 0 {
+		c.timeout = max(c.deadline.Sub(t.lease.now), 1)
+		if expected := t.trip.expected(t.lease.now, t.changes.taken()); c.timeout < expected {
+			return overload(expected)
+		}
 	}
 	if !c.request.MayShed {
 		return nil
@@ -156,7 +167,7 @@ func (t *callTable) admit(c *Call) error {
 		t.backlog = &backlog.Queue{}
 	}
 	if after := t.backlog.Admit(t.lease.now); after > 0 {
-		return Overload{after}
+		return overload(after)
 	}
 	c.submittedAt = t.lease.now
 	return nil
@@ -178,10 +189,14 @@ func (t *callTable) enqueue(c *Call) {
 	t.fill(c.window)
 }
 
-// fill dispatches the calls for which a window has room.
+// fill dispatches the calls for which a window has room, and sheds those for which that has come too late.
 func (t *callTable) fill(w *window) {
-	for c := w.next(); c != nil; c = w.next() {
-		t.dispatch(c)
+	for w.hasNext() {
+		if c := w.first(); t.trip.isTooLate(t.lease.now, c) {
+			t.finish(c, nil, overload(c.timeout-c.deadline.Sub(t.lease.now)))
+		} else {
+			t.dispatch(w.takeFirst())
+		}
 	}
 }
 
@@ -190,11 +205,11 @@ func (t *callTable) dispatch(c *Call) {
 	c.request.Id, c.phase = t.nextID(), inFlight
 	c.dispatchedAt = t.lease.now
 	if c.deadline != 0 {
-		c.timeout = max(c.deadline.Sub(t.lease.now), 1)
-		c.request.Timeout = int64(c.timeout)
+		c.request.Timeout = max(int64(c.deadline.Sub(t.lease.now)), 1)
 	}
 	if c.request.Change != nil {
 		c.request.Change.Lane = c.lane
+		c.among = t.changes.taken() + t.trip.givenUp
 	}
 	c.request.Checksum = c.request.ComputeChecksum() // mutant:S4-dispatch
 	if c.window != nil {
@@ -269,6 +284,8 @@ func (t *callTable) receive(r *pb.Reply, f *pb.ServerFrame) (expired bool) {
 	if c == nil { // cancelled, or answered already
 		if read := t.abandoned.get(r.Id); read != nil {
 			t.freeLane(read)
+		} else {
+			t.trip.noteLateReply(t.lease.now)
 		}
 		t.shedLimit.noteLateReply(t.lease.now, t.changes.taken())
 		return false
@@ -291,6 +308,7 @@ func (t *callTable) receive(r *pb.Reply, f *pb.ServerFrame) (expired bool) {
 		t.takeListing(c, r.Answer)
 	default:
 		t.shedLimit.noteAnswered(t.lease.now, c)
+		t.trip.noteAnswered(t.lease.now, c)
 		if c.request.MayShed {
 			t.backlog.NoteServed(t.lease.now, t.lease.now.Sub(c.submittedAt))
 		}
@@ -316,7 +334,7 @@ func (t *callTable) retryLater(c *Call) {
 
 // shed fails a change that is sure to have had no effect.
 func (t *callTable) shed(c *Call, retryAfter time.Duration) {
-	t.finish(c, nil, Overload{cmp.Or(retryAfter, c.timeout/2)})
+	t.finish(c, nil, overload(cmp.Or(retryAfter, c.timeout/2)))
 	if c.deadline != 0 {
 		t.shedLimit.noteShed(t.lease.now, c, t.changes.taken())
 	}
@@ -389,6 +407,9 @@ func (t *callTable) cancel(c *Call, cause error) {
 	if c.deadline != 0 {
 		t.shedLimit.noteCancelled(t.lease.now, c)
 	}
+	if c.phase == inFlight && c.unanswered && c.request.Change != nil {
+		t.trip.givenUp++
+	}
 	if change := c.request.Change; c.mayHaveArrived() && (change.GetTxn() != nil || change.GetQuota() != nil || change.GetRelease() != 0) {
 		cause = fmt.Errorf("%w: %w", ErrUnknownOutcome, cause)
 	}
@@ -421,6 +442,7 @@ func (t *callTable) resend() {
 	for _, c := range t.abandoned.sorted() {
 		t.freeLane(c) // its answer went with the old connection
 	}
+	t.trip.givenUp = 0
 	t.unsent = t.inFlight.sorted()
 	for _, c := range t.unsent {
 		c.unanswered = false

@@ -43,7 +43,7 @@ func (l *shedLimit) noteShed(now clock.Instant, c *Call, inFlight int) {
 }
 
 func (l *shedLimit) noteCancelled(now clock.Instant, c *Call) {
-	if c.unanswered && c.waited(now) > c.timeout/2 {
+	if c.unanswered && c.deadline.Sub(now) < c.timeout/2 {
 		l.timeout = c.timeout
 		l.timeouts++
 	}
@@ -61,7 +61,7 @@ func (l *shedLimit) noteAnswered(now clock.Instant, c *Call) {
 		return
 	}
 	l.timeouts = 0
-	switch waited := c.waited(now); {
+	switch waited := now.Sub(c.dispatchedAt); {
 	case waited < c.timeout/4:
 		l.inFlight++
 	case waited > c.timeout/2:
@@ -78,6 +78,3 @@ func (l *shedLimit) admit(now, deadline clock.Instant, inFlight int) bool {
 	l.until = now.Add(shedFor)
 	return false
 }
-
-// waited returns the time since a call that has a deadline was dispatched.
-func (c *Call) waited(now clock.Instant) time.Duration { return c.timeout - c.deadline.Sub(now) }

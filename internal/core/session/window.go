@@ -25,11 +25,13 @@ func (w *window) full() bool { return w.taken() >= w.limit || w.bytes >= windowB
 func (w *window) push(c *Call)   { c.place = w.queue.PushBack(c) }
 func (w *window) remove(c *Call) { w.queue.Remove(c.place) }
 
-// next takes the first call from the queue and gives it a lane. It returns nil if there is no call, or no room.
-func (w *window) next() *Call {
-	if w.queue.Len() == 0 || w.full() {
-		return nil
-	}
+// hasNext reports whether a call is queued, and there is room for it.
+func (w *window) hasNext() bool { return w.queue.Len() > 0 && !w.full() }
+
+func (w *window) first() *Call { return w.queue.Front().Value.(*Call) }
+
+// takeFirst takes a call from the queue, and gives it a lane.
+func (w *window) takeFirst() *Call {
 	c := w.queue.Remove(w.queue.Front()).(*Call)
 	w.giveLane(c)
 	return c

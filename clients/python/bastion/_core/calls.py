@@ -12,6 +12,7 @@ from . import checksums, codec, listing, messages
 from .lease import Leases, State, state_error
 from .protocol import MAX_FRAME_REQUESTS, MAX_LANES, MILLISECOND, NEVER, SECOND, Code, to_error
 from .shed import ShedLimit
+from .trip import TripMeter
 
 MAX_READS = 128  # in flight for the application, and as many for watches: all their answers must fit in the proxy's queue
 WINDOW_BYTES = 16 << 20
@@ -30,7 +31,7 @@ def jitter(rand: random.Random, duration: int) -> int:
 
 def overloaded(retry_after: int) -> errors.Overloaded:
     error = errors.Overloaded(OVERLOADED)
-    error.retry_after = retry_after / SECOND
+    error.retry_after = max(retry_after, MIN_BACKOFF) / SECOND
     return error
 
 
@@ -61,8 +62,9 @@ class Call:
     moves: int = 0  # how many connections have ended with it in flight
     unanswered: bool = False  # it was sent on this connection, and that has not been answered
     backoff: int = 0
-    timeout: int = 0  # what was left until its deadline when it was dispatched
+    timeout: int = 0  # what was left until its deadline when it was submitted
     dispatched_at: int = 0
+    among: int = 0  # changes that were on their way then
     has_moved: bool = False  # since it was last sent
 
     @property
@@ -102,10 +104,14 @@ class Window:
     def taken(self) -> int:
         return self._lanes - len(self._free)
 
-    def next(self) -> Call | None:
-        """Take the first call from the queue and give it a lane, if there is one and there is room."""
+    def first(self) -> Call | None:
+        """Return the first call in the queue, if there is one and there is room for it."""
         if not self.queue or self.taken >= self.limit or self.bytes >= WINDOW_BYTES:
             return None
+        return next(iter(self.queue))
+
+    def take_first(self) -> Call:
+        """Take a call from the queue, and give it a lane."""
         call, _ = self.queue.popitem(last=False)
         if self._free:
             call.lane = heapq.heappop(self._free)
@@ -133,6 +139,7 @@ class CallTable:
         self.polls, self.long_polls = Window(MAX_READS // 2), Window(MAX_READS // 2)
 
         self._shed_limit = ShedLimit()
+        self._trip = TripMeter()
         self._in_flight: dict[int, Call] = {}  # in order of id
         self._unsent: list[Call] = []  # some may have finished since
         self._refused: list[Call] = []  # by an overloaded cell; all go again at retry_at
@@ -151,6 +158,9 @@ class CallTable:
         error = None if may_wait else state_error(self._leases.state, self._leases.note)
         if error is None and not self._shed_limit.admit(self._leases.now, call.deadline, self.changes.taken):
             error = overloaded(self._shed_limit.retry_after)
+        expected = self._trip.expected(self._leases.now, self.changes.taken)
+        if error is None and call.deadline != NEVER and self._time_left(call) < expected:
+            error = overloaded(expected)
         if error is None:
             self.enqueue(call)
         else:
@@ -161,6 +171,8 @@ class CallTable:
     def enqueue(self, call: Call) -> None:
         """Have a call sent as soon as its window has room, whatever the session's state."""
         call.size = len(codec.encode(call.request))
+        if call.deadline != NEVER:
+            call.timeout = self._time_left(call)
         if call.window is None:
             self._dispatch(call)
             return
@@ -169,8 +181,11 @@ class CallTable:
         self._fill(call.window)
 
     def _fill(self, window: Window) -> None:
-        while (call := window.next()) is not None:
-            self._dispatch(call)
+        while (call := window.first()) is not None:
+            if call.timeout and self._trip.is_too_late(call.timeout, self._time_left(call)):
+                self.finish(call, overloaded(call.timeout - self._time_left(call)))
+            else:
+                self._dispatch(window.take_first())
 
     def _dispatch(self, call: Call) -> None:
         """Put a call in flight. It is numbered only now, so that the numbers in each lane rise."""
@@ -178,9 +193,10 @@ class CallTable:
         request.id, call.phase = self.next_id(), Phase.IN_FLIGHT
         call.dispatched_at = self._leases.now
         if call.deadline != NEVER:
-            request.timeout = call.timeout = self._time_left(call)
+            request.timeout = self._time_left(call)
         if request.change:
             request.change.lane = call.lane
+            call.among = self.changes.taken + self._trip.given_up
         request.checksum = checksums.of_request(request)
         if call.window:
             call.window.bytes += call.size
@@ -237,6 +253,7 @@ class CallTable:
         """Have all that is in flight sent again on a new connection (P8)."""
         for call in list(self._abandoned.values()):
             self._free_lane(call)  # its answer went with the old connection
+        self._trip.given_up = 0
         self._unsent = list(self._in_flight.values())
         for call in self._unsent:
             call.moves += 1
@@ -259,6 +276,8 @@ class CallTable:
         if call is None:  # cancelled, or answered already
             if reply.id in self._abandoned:
                 self._free_lane(self._abandoned[reply.id])
+            else:
+                self._trip.note_late_reply(self._leases.now)
             self._shed_limit.note_late_reply(self._leases.now, self.changes.taken)
             return False
         reply = call.verified(reply)
@@ -286,7 +305,9 @@ class CallTable:
 
     def _answered(self, call: Call, result: Result) -> None:
         if call.timeout:
-            self._shed_limit.note_answered(call.timeout, self._time_left(call))
+            self._shed_limit.note_answered(call.timeout, self._leases.now - call.dispatched_at)
+        if call.request.change:
+            self._trip.note_answered(self._leases.now, call.dispatched_at, call.among)
         self.finish(call, result)
 
     def _shed(self, call: Call, retry_after: int) -> None:
@@ -373,6 +394,8 @@ class CallTable:
         if call.timeout and call.unanswered:
             self._shed_limit.note_given_up(call.timeout, self._time_left(call))
         change = call.request.change
+        if change and call.phase is Phase.IN_FLIGHT and call.unanswered:
+            self._trip.given_up += 1
         if call.may_have_arrived and change and change.txn:
             cause = errors.UnknownOutcome(f"the change may or may not take effect: {cause}")
         elif change and change.release and call.sends > 0 and type(cause) in (errors.Expired, errors.Closed):

@@ -42,11 +42,11 @@ class ShedLimit:
         if self._timeouts >= MANY_TIMEOUTS and in_flight > 0:
             self._impose(now, in_flight)
 
-    def note_answered(self, timeout: int, left: int) -> None:
+    def note_answered(self, timeout: int, waited: int) -> None:
         self._timeouts = 0
-        if left > timeout * 3 // 4:
+        if waited < timeout // 4:
             self._in_flight += 1
-        elif left < timeout // 2:
+        elif waited > timeout // 2:
             self._in_flight = max(self._in_flight - 1, FEW_CHANGES)
 
     def admit(self, now: int, deadline: int, in_flight: int) -> bool:
