@@ -407,7 +407,7 @@ type Downlink struct {
 	Receiving       bool       `protobuf:"varint,42,opt,name=receiving,proto3" json:"receiving,omitempty"` // with pong: a batch is slowly arriving
 	Fragment        []byte     `protobuf:"bytes,43,opt,name=fragment,proto3" json:"fragment,omitempty"`    // a piece of a bulk Downlink, as in an Uplink, to a proxy that takes_fragments
 	LastFragment    bool       `protobuf:"varint,44,opt,name=last_fragment,json=lastFragment,proto3" json:"last_fragment,omitempty"`
-	Shared          bool       `protobuf:"varint,60,opt,name=shared,proto3" json:"shared,omitempty"`                                           // several principals are calling on the master, through this proxy or others
+	Shared          bool       `protobuf:"varint,60,opt,name=shared,proto3" json:"shared,omitempty"`                                           // a caller, through this proxy or another, is waiting behind another principal's calls
 	Throttled       *Throttled `protobuf:"bytes,65,opt,name=throttled,proto3" json:"throttled,omitempty"`                                      // repeated every few milliseconds while it names any, and sent once more when it does not
 	Revision        uint64     `protobuf:"varint,90,opt,name=revision,proto3" json:"revision,omitempty"`                                       // of the master's state when it made the rest
 	RenewedEpoch    uint64     `protobuf:"varint,91,opt,name=renewed_epoch,json=renewedEpoch,proto3" json:"renewed_epoch,omitempty"`           // Renewal.epoch for those in renewed; a master of an earlier release has an epoch but leaves this zero
@@ -1508,7 +1508,11 @@ type Call struct {
 	Request       *Request `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
 	CachedVersion uint64   `protobuf:"varint,4,opt,name=cached_version,json=cachedVersion,proto3" json:"cached_version,omitempty"` // for a read: the version whose answer is in the proxy's cache
 	// The read's own packed, again. A proxy that does not know that field passes it on, but would cache changes as a whole listing.
-	Packed        bool `protobuf:"varint,12,opt,name=packed,proto3" json:"packed,omitempty"`
+	Packed bool `protobuf:"varint,12,opt,name=packed,proto3" json:"packed,omitempty"`
+	// What the proxy has seen of the caller. The master holds others back only for a caller who gains by that, as one with none of these does.
+	Unhurried     bool `protobuf:"varint,13,opt,name=unhurried,proto3" json:"unhurried,omitempty"` // its connection does not make one call as soon as the last is answered
+	Quiet         bool `protobuf:"varint,14,opt,name=quiet,proto3" json:"quiet,omitempty"`         // its principal makes few calls through this proxy
+	Heavy         bool `protobuf:"varint,15,opt,name=heavy,proto3" json:"heavy,omitempty"`         // its principal has very many calls unanswered there, or makes many of which most are unhurried
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1602,6 +1606,27 @@ func (x *Call) GetCachedVersion() uint64 {
 func (x *Call) GetPacked() bool {
 	if x != nil {
 		return x.Packed
+	}
+	return false
+}
+
+func (x *Call) GetUnhurried() bool {
+	if x != nil {
+		return x.Unhurried
+	}
+	return false
+}
+
+func (x *Call) GetQuiet() bool {
+	if x != nil {
+		return x.Quiet
+	}
+	return false
+}
+
+func (x *Call) GetHeavy() bool {
+	if x != nil {
+		return x.Heavy
 	}
 	return false
 }
@@ -2199,7 +2224,7 @@ const file_link_proto_rawDesc = "" +
 	"\areaders\x18\x04 \x03(\x06R\areaders\"E\n" +
 	"\x04Acks\x12!\n" +
 	"\x03ack\x18\x01 \x01(\v2\x0f.bastion.v1.AckR\x03ack\x12\x1a\n" +
-	"\bsessions\x18\x02 \x03(\x06R\bsessions\"\xa2\x02\n" +
+	"\bsessions\x18\x02 \x03(\x06R\bsessions\"\xec\x02\n" +
 	"\x04Call\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x04R\x06client\x12\x16\n" +
 	"\x06others\x18\x18 \x01(\rR\x06others\x12\x16\n" +
@@ -2209,7 +2234,10 @@ const file_link_proto_rawDesc = "" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12-\n" +
 	"\arequest\x18\x03 \x01(\v2\x13.bastion.v1.RequestR\arequest\x12%\n" +
 	"\x0ecached_version\x18\x04 \x01(\x04R\rcachedVersion\x12\x16\n" +
-	"\x06packed\x18\f \x01(\bR\x06packed\"z\n" +
+	"\x06packed\x18\f \x01(\bR\x06packed\x12\x1c\n" +
+	"\tunhurried\x18\r \x01(\bR\tunhurried\x12\x14\n" +
+	"\x05quiet\x18\x0e \x01(\bR\x05quiet\x12\x14\n" +
+	"\x05heavy\x18\x0f \x01(\bR\x05heavy\"z\n" +
 	"\aReplies\x12'\n" +
 	"\x05reply\x18\x01 \x01(\v2\x11.bastion.v1.ReplyR\x05reply\x12\x18\n" +
 	"\aclients\x18\x02 \x03(\x04R\aclients\x12\x10\n" +

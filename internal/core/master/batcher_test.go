@@ -104,7 +104,7 @@ func TestSessionThatFillsItsWindowPausesOnlyIfOthersWrite(t *testing.T) {
 			txn := &pb.Txn{Ops: []*pb.Op{{Kind: pb.Op_WRITE, Path: "/" + cl.name, Contents: make([]byte, size)}}}
 			cl.session.Change(c.now, txn, func(*pb.Reply, error) { done += size / pb.MaxFile })
 		}
-		if others {
+		for i := 0; others && i < 5; i++ { // one after another
 			write(c.clients[1], 1)
 			c.settle()
 		}

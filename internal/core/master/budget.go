@@ -31,8 +31,6 @@ const (
 	// times as long as it takes. A principal may go on until it owes maxTimeOwed.
 	timePerCost = 600 * time.Nanosecond
 	maxTimeOwed = 4 * time.Millisecond
-	// callingFor is how long after its last call a principal counts as calling.
-	callingFor = 100 * time.Millisecond
 )
 
 // The cpuBudget accounts for each principal's expensive work, in units of cost. The coordinator and the shards share it.
@@ -41,6 +39,8 @@ type cpuBudget struct {
 	turn    *share.Pool
 	callers share.Recent[string]
 	time    share.Limiter[string] // by principal
+
+	contention share.Contention
 }
 
 func newCPUBudget() cpuBudget {
@@ -75,18 +75,19 @@ func (b *cpuBudget) endTurn() {
 	b.turn.Reset()
 }
 
-// isShared reports whether several principals are calling.
+// isShared reports whether the proxies should hold busy principals back.
 func (b *cpuBudget) isShared(now clock.Instant) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.callers.Several(now)
+	return b.contention.IsContended(now)
 }
 
 // noteCall counts a principal as calling.
-func (b *cpuBudget) noteCall(now clock.Instant, principal string) {
+func (b *cpuBudget) noteCall(now clock.Instant, principal string, d share.Demand) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.callers.Note(principal, now.Add(callingFor))
+	b.callers.Note(principal, now.Add(share.CallingFor))
+	b.contention.Note(now, principal, d)
 }
 
 // admit charges a change's cost, unless the principal must wait.

@@ -83,7 +83,7 @@ func (in *intake) takeOfSession(now clock.Instant, from link.Caller, c linkCall)
 		from.Fail(state.ErrExpired)
 		return
 	}
-	in.lastCaller.note(now, sess, &in.admission.cpu)
+	in.lastCaller.note(now, sess, c.Call, &in.admission.cpu)
 	in.sessions.NoteCall(now, sess, c.from)
 	switch {
 	case len(c.Request.Forgets) > 0:

@@ -4,6 +4,7 @@ import (
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/master/link"
 	"github.com/tallowmere/bastion/internal/core/master/shard"
+	"github.com/tallowmere/bastion/internal/core/share"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -54,7 +55,7 @@ func (rd *reader) Answer(now clock.Instant, q *shard.Query) {
 	default:
 		err = refuseCall(q.Call) // mutant:S4-lookUp
 		if err == nil && !q.Refused {
-			rd.noteCall(now, q.Session, q.Call.Request)
+			rd.noteCall(now, q.Session, q.Call)
 		}
 	}
 	switch {
@@ -91,7 +92,8 @@ func (rd *reader) query(now clock.Instant, from link.Caller, sess *state.Session
 }
 
 // noteCall counts a valid query. Its session is nil if it has ended.
-func (rd *reader) noteCall(now clock.Instant, sess *state.Session, r *pb.Request) {
+func (rd *reader) noteCall(now clock.Instant, sess *state.Session, call *pb.Call) {
+	r := call.Request
 	rd.results.reads += uint64(len(r.ZkRead.GetOps()))
 	if r.Read != nil {
 		rd.results.reads++
@@ -100,7 +102,7 @@ func (rd *reader) noteCall(now clock.Instant, sess *state.Session, r *pb.Request
 		}
 	}
 	if sess != nil {
-		rd.lastCaller.note(now, sess, &rd.admission.cpu)
+		rd.lastCaller.note(now, sess, call, &rd.admission.cpu)
 	}
 }
 
@@ -108,13 +110,15 @@ func (rd *reader) noteCall(now clock.Instant, sess *state.Session, r *pb.Request
 type notedCaller struct {
 	principal string
 	at        clock.Instant
+	demand    share.Demand
 }
 
 // note counts a session's principal as calling.
-func (last *notedCaller) note(now clock.Instant, sess *state.Session, cpu *cpuBudget) {
-	if caller := (notedCaller{sess.Principal(), now}); caller != *last {
+func (last *notedCaller) note(now clock.Instant, sess *state.Session, call *pb.Call, cpu *cpuBudget) {
+	demand := share.Demand{Unhurried: call.Unhurried, Quiet: call.Quiet, Heavy: call.Heavy}
+	if caller := (notedCaller{sess.Principal(), now, demand}); caller != *last {
 		*last = caller
-		cpu.noteCall(now, caller.principal)
+		cpu.noteCall(now, caller.principal, demand)
 	}
 }
 

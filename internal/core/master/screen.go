@@ -55,7 +55,7 @@ func screenChange(call *pb.Call) *clientChange {
 		return nil
 	}
 	ch := &clientChange{own: pb.Command{Session: call.Session, Request: r.Id, Change: r.Change}}
-	ch.change = change{command: &ch.own, checksum: r.Checksum, size: commandWeight(&ch.own)}
+	ch.change = change{command: &ch.own, checksum: r.Checksum, size: commandWeight(&ch.own), isUnhurried: call.Unhurried}
 	ch.trace.Start(call)
 	return ch
 }

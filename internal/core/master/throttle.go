@@ -4,8 +4,8 @@ package master
 // So a writer that keeps it busy makes every other's changes several times slower, however
 // few those are, and turns alone do not help: the log must be idle for part of the time.
 //
-// A throttle lets each writer have a window of changes in the log at once. While another writer
-// that has only a few is using the log, a heavy one goes in bursts, and rests after each
+// A throttle lets each writer have a window of changes in the log at once. While another writer that has only a few is using the log,
+// and is hurried (see share.Demand), a heavy one goes in bursts, and rests after each
 // for at least as long as the log took over it. So the log is clear of it half of the time, at any speed.
 
 import (
@@ -46,6 +46,7 @@ type throttle[K comparable] struct {
 	writers flat.Map[K, *writer[K]] // those that have changes here or in the log, or are resting
 	bytes   int                     // of all their changes
 	heavy   []*writer[K]            // of those, oldest first
+	hurried int                     // how many of the others are hurried
 	spares  spares[writer[K]]
 
 	writing, recentlyLight share.Recent[K]
@@ -55,9 +56,10 @@ type throttle[K comparable] struct {
 
 // A writer is a session or a principal.
 type writer[K comparable] struct {
-	key     K
-	isHeavy bool
-	logged  int // bytes that have been let through, and not yet applied
+	key       K
+	isHeavy   bool
+	isHurried bool // and not heavy
+	logged    int  // bytes that have been let through, and not yet applied
 
 	// Only a heavy one has these.
 	waiting      []*change // oldest first
@@ -85,6 +87,7 @@ func (th *throttle[K]) add(now clock.Instant, key K, ch *change) (w *writer[K], 
 		w.isHeavy = true
 		th.heavy = append(th.heavy, w)
 	}
+	th.setHurried(w, !w.isHeavy && (w.isHurried || !ch.isUnhurried))
 	if w.isHeavy {
 		isFull := len(w.waiting) > 0 || w.logged >= th.window(now)
 		if isFull || th.yields(now, w) { // mutant:B3-throttle
@@ -95,6 +98,16 @@ func (th *throttle[K]) add(now clock.Instant, key K, ch *change) (w *writer[K], 
 	}
 	w.logged += ch.size
 	return w, true
+}
+
+func (th *throttle[K]) setHurried(w *writer[K], isHurried bool) {
+	switch {
+	case isHurried && !w.isHurried:
+		th.hurried++
+	case !isHurried && w.isHurried:
+		th.hurried--
+	}
+	w.isHurried = isHurried
 }
 
 func (th *throttle[K]) window(now clock.Instant) int {
@@ -113,7 +126,7 @@ func (th *throttle[K]) yields(now clock.Instant, w *writer[K]) bool {
 	if own := w.logged + w.waitingBytes; own < min(th.limits.modest, th.bytes/4) {
 		return false // it is one of many alike, and its rest would leave the log no less busy
 	}
-	return th.writers.Len() > len(th.heavy) || th.recentlyLight.Besides(now, w.key)
+	return th.hurried > 0 || th.recentlyLight.Besides(now, w.key)
 }
 
 // release passes on the waiting changes whose time has come.
@@ -172,7 +185,10 @@ func (th *throttle[K]) applied(now clock.Instant, w *writer[K], size int) {
 	switch {
 	case w.logged > 0:
 	case !w.isHeavy:
-		th.recentlyLight.Note(w.key, now.Add(th.limits.lightFor))
+		if w.isHurried {
+			th.recentlyLight.Note(w.key, now.Add(th.limits.lightFor))
+		}
+		th.setHurried(w, false)
 		th.writers.Delete(w.key)
 		th.spares.keep(w)
 	case w.burstBegan != 0:

@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	// Past these, any request of one connection is refused.
+	// Past these, any request of one connection is refused. Its waits for locks are counted apart, and may be as many.
 	maxClientCalls = 1 << 15
 	maxClientBytes = 32 << 20
 
@@ -92,7 +92,7 @@ func (a admission) admit(now clock.Instant, c *client, request *pb.Request, size
 		return nil, errServer, 0
 	case q != nil && !q.Stats && c.principal.GetRole() != pb.Principal_ADMIN:
 		return nil, errNotAdmin, 0
-	case c.calls.len() >= maxClientCalls, c.callBytes+size > maxClientBytes:
+	case c.callsLike(request) >= maxClientCalls, c.callBytes+size > maxClientBytes:
 		return nil, errClientFull, 0
 	case now.Sub(creditAt) < stalledAfter && wouldTimeOut(now, request, c.unsent.calls[k.class()]):
 		return nil, errOverloaded, now.Sub(c.unsent.calls[k.class()][0].queuedAt)
@@ -113,6 +113,14 @@ func (a admission) admit(now clock.Instant, c *client, request *pb.Request, size
 		k.readWait = c.readWait
 	}
 	return k, nil, 0
+}
+
+// callsLike returns how many of a client's calls count against the same bound as a request.
+func (c *client) callsLike(request *pb.Request) int {
+	if request.Await != nil {
+		return c.awaits
+	}
+	return c.calls.len() - c.awaits
 }
 
 // joinBacklog returns zero, unless a call must be shed.

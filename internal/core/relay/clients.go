@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"container/list"
 	"maps"
 	"net/netip"
 	"slices"
@@ -27,12 +28,14 @@ type clientTable struct {
 	byID      map[ClientID]*client
 	bySession map[uint64]*client // by token; each is also in byID
 	renewers  renewers
+	tenants   tenants
 }
 
 // A client is one connection.
 type client struct {
 	id        ClientID
 	principal *pb.Principal
+	tenant    *tenant
 	addr      netip.AddrPort
 	zone      string // empty if it names none
 	token     uint64 // 0 until its session is open, and then never changed
@@ -47,6 +50,7 @@ type client struct {
 
 	calls     smallMap[*call] // unanswered, by id
 	callBytes int             // the sum of their sizes
+	awaits    int             // how many of them wait for locks
 	readWait  time.Duration   // see SetReadWait
 
 	stamp      int64   // of its newest KeepAlive
@@ -62,6 +66,7 @@ type client struct {
 	// Other parts keep these here, to save a lookup for each frame.
 	cache                    clientCache
 	hasLeft, listedAsWaiting bool           // the clientLists'
+	pace                     pace           // see demand.go
 	isInBacklog              bool           // the admission's
 	awaitsLogin              bool           // the loginQueues'
 	scoutedAt                clock.Instant  // the scouts'
@@ -81,12 +86,14 @@ type call struct {
 	size          int
 	charge        share.Charge   // for that size
 	backlog       *backlog.Queue // in which it is counted, or nil
+	place         *list.Element  // among its principal's lockWaits, if it is one
 	queuedAt      clock.Instant
 	readWait      time.Duration // before that; only a large change has it
 	sent          bool          // to any master
 	earlierMillis uint32        // for which it waited before this uplink, for operators
 	cached        *pb.Answer    // what the master has been told that the contentCache has
 
+	demand    share.Demand
 	arrivedAt event
 	shared    *sharedRead // nil unless other reads may wait for its answer
 	others    uint32      // how many did when it was queued
@@ -99,7 +106,7 @@ type callRef struct {
 }
 
 func newClientTable() clientTable {
-	return clientTable{byID: map[ClientID]*client{}, bySession: map[uint64]*client{}, renewers: renewers{}}
+	return clientTable{byID: map[ClientID]*client{}, bySession: map[uint64]*client{}, renewers: renewers{}, tenants: tenants{byName: map[string]*tenant{}}}
 }
 
 func (t *clientTable) len() int { return len(t.byID) }
@@ -110,6 +117,7 @@ func (t *clientTable) ids() []ClientID { return slices.Sorted(maps.Keys(t.byID))
 func (t *clientTable) add(now clock.Instant, id ClientID, principal *pb.Principal, token uint64) {
 	c := &client{id: id, principal: principal, token: token, connectedAt: now}
 	c.sentStamps = c.firstStamps[:0]
+	c.tenant = t.tenants.join(principal.GetName())
 	t.byID[id] = c
 }
 
@@ -123,8 +131,10 @@ func (t *clientTable) remove(id ClientID) {
 		c.current = false
 	}
 	for _, k := range c.calls.all() {
+		c.uncountCall(k)
 		k.release(c)
 	}
+	c.tenant.clients--
 	c.calls, c.opening = smallMap[*call]{}, nil
 	c.unsent.dropCalls() // it may stay in the uplink's queues for a while
 }
@@ -247,6 +257,7 @@ func (c *client) isForMaster(k *call) bool {
 func (c *client) addCall(k *call) {
 	c.calls.set(k.Id, k)
 	c.callBytes += k.size
+	c.countCall(k)
 	if k.Open != nil {
 		c.opening = k
 	}
@@ -255,6 +266,7 @@ func (c *client) addCall(k *call) {
 func (c *client) removeCall(k *call) {
 	c.calls.remove(k.Id)
 	c.callBytes -= k.size
+	c.uncountCall(k)
 	if k == c.opening {
 		c.opening = nil
 	}
@@ -266,6 +278,7 @@ func (k *call) message(now clock.Instant, c *client) *pb.Call {
 	m := &pb.Call{
 		Client: uint64(c.id), Session: c.token, Request: k.Request,
 		CachedVersion: k.cached.GetVersion(), Others: k.others, Waited: int64(k.waited()), Packed: k.Read.GetPacked(),
+		Unhurried: k.demand.Unhurried, Quiet: k.demand.Quiet, Heavy: k.demand.Heavy,
 	}
 	if k.Change != nil {
 		m.QueuedMillis = millis(k.readWait + now.Sub(k.queuedAt))

@@ -56,6 +56,7 @@ func TestAPrincipalGetsNoMoreTurnsForHavingMoreSessions(t *testing.T) {
 func TestLittleOfAFloodIsSentAheadOfAnotherPrincipal(t *testing.T) {
 	const sessions = 3000
 	w := newTenants(sessions)
+	w.hurry(bystander)
 	credit := func() { w.FromReplica("r1", &pb.Downlink{Epoch: 1, Taken: fullBatches}) }
 	for id := range ClientID(sessions) {
 		w.ask(id, writeOf(1, nil))
@@ -137,6 +138,7 @@ func TestLargeChangesArePacedOnceRefusedOrBesideAnotherPrincipal(t *testing.T) {
 		if when == "refused" {
 			reply.Error = &pb.Error{Code: pb.Code_OVERLOADED}
 		}
+		w.hurry(bystander)
 		answerAll := func() {
 			for ids := w.callers(); len(ids) > 0; ids = w.callers() {
 				sent += len(ids)

@@ -18,7 +18,7 @@ import (
 
 const (
 	// From largeChange on, a change costs more to carry than to decide. It delays all behind it on the link, even if it
-	// is then refused. So a principal's are paced while other principals are calling, and whenever the master refuses them.
+	// is then refused. So a principal's are paced while the cell is shared, and whenever the master refuses them.
 	largeChange    = 4 << 10
 	largePerSecond = 16 << 20
 	largeBurst     = 250 * time.Millisecond
@@ -132,13 +132,9 @@ func (q *callQueue) push(t turn) {
 	}
 }
 
-// shared reports whether several principals are calling. Those at other proxies count, since they wait in the same queue at the master.
+// shared reports whether busy principals are to be held back for another's sake. Callers at other proxies count, since they wait in the same queue at the master.
 func (u *uplink) shared(now clock.Instant) bool {
-	return now < u.sharedUntil || u.callers.Several(now) // mutant:B3-shared
-}
-
-func (u *uplink) noteCaller(now clock.Instant, c *client) {
-	u.callers.Note(c.principal.GetName(), now.Add(callingFor))
+	return now < u.sharedUntil || u.contention.IsContended(now) // mutant:B3-shared
 }
 
 // noteRefused slows a principal's large changes, if the master has refused one for overload.
@@ -161,7 +157,9 @@ func (u *uplink) credit(now clock.Instant, d *pb.Downlink) {
 		u.large.noteTaken(now, age, u.priority.taken(now, int(d.Taken), waited).largeBytes)
 	}
 	if d.Shared {
-		u.sharedUntil = now.Add(callingFor)
+		u.sharedUntil = now.Add(share.CallingFor)
+	} else if d.Taken > 0 {
+		u.sharedUntil = 0
 	}
 	if d.Throttled != nil {
 		u.creditAt = now // it is busy, and not stalled
@@ -174,7 +172,7 @@ func (u *uplink) queueCall(now clock.Instant, c *client, k *call) {
 	if u.master == "" {
 		return // the next is given it
 	}
-	u.noteCaller(now, c)
+	u.contention.Note(now, c.principal.GetName(), k.demand)
 	class := k.class()
 	c.unsent.push(class, k)
 	if len(c.unsent.calls[class]) == 1 {

@@ -43,8 +43,8 @@ type uplink struct {
 	largeChanges    share.Limiter[string] // by principal
 	large           largeWindow
 
-	callers        share.Recent[string]
-	sharedUntil    clock.Instant // the master has said that several principals are calling
+	contention     share.Contention
+	sharedUntil    clock.Instant // the master has said that it is contended
 	throttled      []string      // the principals of which it has changes enough
 	throttledUntil clock.Instant // unless it says so again
 }

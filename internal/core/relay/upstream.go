@@ -134,16 +134,19 @@ func (r *Relay) startCall(c *client, request *pb.Request) {
 	if request.Read.GetFirst() && r.now >= c.leaseUntil {
 		request.Read.First = false // the master would log it without asking if there is a session
 	}
-	r.uplink.noteCaller(r.now, c) // even if it is refused, or is for status
 	size := request.SizeVT()
+	demand := c.noteRequest(r.now, request, size)
+	r.uplink.contention.Note(r.now, c.principal.GetName(), demand) // even if it is refused, or is for status
 	r.stats.Requests++
 	r.stats.RequestBytes += uint64(size)
+	r.displaceWaits(c, size+overhead(request))
 	k, refusal, retryAfter := r.admission.admit(r.now, c, request, size, r.uplink.creditAt)
 	if refusal != nil {
 		c.waiting.noteRefused(request) // mutant:trim-noteRefused
 		r.refuse(c, r.replyFrame(request.Id, refusal), retryAfter)
 		return
 	}
+	k.demand = demand
 	k.arrivedAt = r.nextEvent()
 	r.lists.noteWaiting(c)
 	r.noteForgets(c, request.Forgets)

@@ -7,7 +7,8 @@ package relay
 // The window counts calls and not batches, so a master with time to spare makes nobody wait for credit, however far off it is.
 //
 // Turns are not enough for a principal that makes one call at a time. It also waits behind all that another has already sent.
-// Much of that wait is in the log, of which credit says little. So while several principals are calling, each also keeps to a modest rate.
+// Much of that wait is in the log, of which credit says little. So while there is such a caller beside a busy principal (demand.go),
+// the cell counts as shared, and each also keeps to a modest rate.
 
 import (
 	"time"
@@ -31,7 +32,7 @@ const (
 	// An Open is small, but costs the master as much as a write of this size.
 	openWork = 1 << 10
 
-	// While several principals are calling, each may have turnBytes out, and sharedPerSecond for as long as credit takes.
+	// While the cell is shared, each principal may have turnBytes out, and sharedPerSecond for as long as credit takes.
 	// Of that time only maxSharedWait more than the network's counts, or a slower master would be sent more.
 	turnBytes       = 2 << 10
 	sharedPerSecond = 2 << 20
@@ -45,9 +46,6 @@ const (
 
 	// stuckAfter is longer than any round trip at which a cell still serves.
 	stuckAfter = 2 * time.Second
-
-	// callingFor is how long after its last call a principal counts as calling.
-	callingFor = 100 * time.Millisecond
 )
 
 // A load is the size of some calls.

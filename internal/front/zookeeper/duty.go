@@ -16,7 +16,7 @@ const (
 	maxTurn = 4 * time.Millisecond
 )
 
-// A readTurn is one reader's place in its principal's fair.DutyCycle (P11). That applies only while several principals are calling.
+// A readTurn is one reader's place in its principal's fair.DutyCycle (P11). That applies only while the cell is shared.
 type readTurn struct {
 	port    *port
 	group   string

@@ -48,7 +48,7 @@ type port struct {
 	inbox     inbox
 	room      *room
 	duty      *fair.DutyCycle
-	shared    atomic.Bool // several principals are calling
+	shared    atomic.Bool // busy principals are to be held back
 	lastID    atomic.Uint64
 	startedAt time.Time
 	figures   atomic.Pointer[figures] // at most a second old

@@ -62,7 +62,7 @@ func NewPoller(afterBatch, background func()) (*Poller, error) {
 	return &Poller{workers, afterBatch, l, shared}, nil
 }
 
-// SetShared says whether several principals are calling. If so, the clients of each that
+// SetShared says whether busy principals are to be held back. If so, the clients of each that
 // have much to say are read for only a part of the time, so that the others find the server free.
 func (p *Poller) SetShared(shared bool) { p.shared.Store(shared) }
 

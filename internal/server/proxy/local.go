@@ -70,5 +70,5 @@ func (l Locals) Disconnect(id relay.ClientID) {
 	delete(l.p.locals, id)
 }
 
-// Shared reports whether several principals have lately made calls, here or through other proxies.
+// Shared reports whether busy principals are to be held back: see relay.Relay.Shared.
 func (l Locals) Shared() bool { return l.p.relay.Shared() }

@@ -1,0 +1,56 @@
+package master_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallowmere/bastion/internal/pb"
+)
+
+// sendAs is send, with what a proxy has seen of the caller.
+func (c *tenants) sendAs(client string, r *pb.Request, call *pb.Call) {
+	cl := c.client(client)
+	c.lastID++
+	r.Id = c.lastID
+	call = &pb.Call{Session: pb.Token(cl.session.Secret(), cl.who), Request: r, Unhurried: call.Unhurried, Quiet: call.Quiet, Heavy: call.Heavy}
+	c.master.Receive(c.now, rawLink, &pb.Uplink{Epoch: c.master.Epoch(), Calls: []*pb.Call{call}})
+}
+
+func TestProxiesHoldAPrincipalBackOnlyForACallerThatGains(t *testing.T) {
+	hurried, heavy, steady, quiet := &pb.Call{}, &pb.Call{Heavy: true}, &pb.Call{Unhurried: true}, &pb.Call{Unhurried: true, Quiet: true}
+	c := newTenants(t, 1)
+	var shared bool
+	c.overhear = func(d *pb.Downlink) { shared = d.Shared }
+	for _, step := range []struct {
+		mallory, alice *pb.Call
+		want           bool
+	}{
+		{heavy, hurried, true}, {steady, hurried, true},
+		{hurried, quiet, false}, {heavy, quiet, false}, {heavy, heavy, false}, {steady, steady, false},
+	} {
+		c.advance(time.Second)
+		c.sendAs("m0", &pb.Request{Read: &pb.Read{Name: "/absent"}}, step.mallory)
+		c.sendAs("a", &pb.Request{Read: &pb.Read{Name: "/absent"}}, step.alice)
+		if c.settle(); shared != step.want {
+			t.Errorf("after calls that were {%v} and {%v}, the proxy was told %v", step.mallory, step.alice, shared)
+		}
+	}
+}
+
+func TestABusyWriterLeavesTheLogIdleOnlyForAHurriedOne(t *testing.T) {
+	const sessions = 500
+	for _, isUnhurried := range []bool{false, true} {
+		c := newTenants(t, sessions)
+		c.logHeld = true
+		c.sendAs("a", txnIn(0, writeOp("/alice/f", nil)), &pb.Call{Unhurried: isUnhurried})
+		for i := range sessions {
+			c.send(fmt.Sprint("m", i), txnIn(0, writeOp("/mallory/x", nil)))
+		}
+		c.settle()
+		if logged := len(slices.Concat(c.log...)); (logged > sessions*len("/mallory/x")) != isUnhurried {
+			t.Errorf("beside a writer that is unhurried (%v), %d bytes went into the log at once", isUnhurried, logged)
+		}
+	}
+}
