@@ -272,8 +272,12 @@ func TestMasterThatCannotCommitDoesNotRenewItsLog(t *testing.T) {
 	c, sleeper, rest := servingCell(t, 3, withFastCalendar)
 	c.run(timeout)
 	c.crash(rest...)
+	cutOffAt := sleeper.node.log.calendar.now()
 	c.timeOff = 8 * day
 	c.runDays(0.8)
+	if date := sleeper.node.log.electorate.lastCommit(); date.After(cutOffAt) {
+		t.Errorf("its log is of %v, though it was cut off at %v", date, cutOffAt)
+	}
 	before := sleeper.node.log.commit
 	c.start(rest...)
 	c.never("it committed with no sure majority", func() bool { return sleeper.node.log.commit > before })
