@@ -38,7 +38,7 @@ func compare(ctx context.Context, source *bastion.Client, w *writer, have bastio
 	if err := checkOutsideMount(ctx, source, "source", w.root); err != nil {
 		return 0, err
 	}
-	w.record.State = Copying
+	w.record.State, w.record.Revision = Copying, want.Revision
 	if err := w.flush(ctx); err != nil {
 		return 0, err
 	}
@@ -59,7 +59,6 @@ func compare(ctx context.Context, source *bastion.Client, w *writer, have bastio
 			}
 		}
 	}
-	w.record.Revision = want.Revision
 	if err := w.flush(ctx); err != nil { // so that no work is lost if a feed has moved on meanwhile
 		return 0, err
 	}

@@ -6,7 +6,6 @@ package mirror
 import (
 	"context"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/tallowmere/bastion"
@@ -25,8 +24,8 @@ func surveyOrder(ctx context.Context, c *bastion.Client, root string, o PromoteO
 		return tree, nil, err
 	}
 	highest := r.Revision
-	if r.State == Copying || o.Partial { // a comparison records its revision only at its end
-		highest = math.MaxInt64
+	if r.State == Copying || o.Partial { // it may have part of a later revision
+		highest = 2 * max(r.Revision, tree.Revision) // revisions follow the time of day, so that is decades ahead
 	}
 	hasItemAhead := map[string]bool{}
 	for path, f := range tree.All() {

@@ -117,7 +117,7 @@ func (r Record) encode() []byte {
 
 // PromoteOptions say what Promote is to do with a copy that it would otherwise refuse.
 type PromoteOptions struct {
-	Partial bool // take one that is Copying
+	Partial bool // take one that is Copying, or has been altered
 	// These are for sequential files that this cell's new ones would sort before.
 	RenameSequential, KeepSequential bool
 	// Progress, unless it is nil, is called for each answer of the cell's.
@@ -135,9 +135,14 @@ func (o PromoteOptions) read(ctx context.Context, c *bastion.Client, root string
 }
 
 // Promote fences every runner of a copy, and then gives the copy's nodes the rights to write and change that its
-// directory has. It refuses one that is Copying, or whose queues would lose their order. If it fails it can be called again.
+// directory has. It refuses one that is Copying or altered, or whose queues would lose their order. If it fails it can be called again.
 func Promote(ctx context.Context, c *bastion.Client, root string, o PromoteOptions) (Record, error) {
 	r, err := Status(ctx, c, root)
+	if err == nil && r.State == Following && !o.Partial {
+		if r, err = checkDigest(ctx, c, root, o); errors.Is(err, errAltered) {
+			err = pb.Errorf(pb.Code_CONFLICT, "%s has been changed since it was copied, and is no one state of its source; let a runner mend it, or give --partial to take it as it is", root)
+		}
+	}
 	if err == nil && (r.State == Following || r.State == Copying && o.Partial) {
 		_, _, err = surveyOrder(ctx, c, root, o) // mutant:mirror-order
 	}

@@ -52,6 +52,7 @@ func (r Runner) Run(ctx context.Context) error {
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
 	watching.Go(func() { end(r.awaitPromotion(ctx)) })
+	watching.Go(func() { r.markAlterations(ctx) })
 	err := r.takeTurns(ctx)
 	if cause := context.Cause(ctx); errors.Is(cause, bastion.ErrExists) {
 		return cause
@@ -127,7 +128,8 @@ func (r Runner) takeTurn(ctx context.Context, source *bastion.Client, cell *pb.W
 	if err := cmp.Or(checkOutsideMount(ctx, source, "source", r.Root), checkOutsideMount(ctx, destination, "destination", r.Root)); err != nil {
 		return err
 	}
-	if _, _, err := r.inspect(ctx, destination, cell); err != nil { // before the lock leaves a file, or keeps us waiting
+	_, have, err := r.inspect(ctx, destination, cell) // before the lock leaves a file, or keeps us waiting
+	if err != nil {
 		return err
 	}
 	lock, err := destination.Acquire(ctx, RecordPath(r.Root), bastion.CreateIfAbsent())
@@ -142,7 +144,11 @@ func (r Runner) takeTurn(ctx context.Context, source *bastion.Client, cell *pb.W
 		if err != nil {
 			return err
 		}
-		mustCompare = extentOfTree(tree, r.Root).mayFitInPlaceOf(*refused) // mutant:mirror-room
+		room, err := sureRoom(ctx, destination, extentOfTree(have, r.Root), *refused)
+		if err != nil {
+			return err
+		}
+		mustCompare = extentOfTree(tree, r.Root).fitsIn(room) // mutant:mirror-room
 	}
 	for ; ; mustCompare = true {
 		notBefore := time.Now().Add(retryAfter)

@@ -152,6 +152,53 @@ func TestMirrorPassesOverAStateForWhichThereWasNoRoom(t *testing.T) {
 	p.awaitEqual()
 }
 
+func TestMirrorKeepsItsWholeCopyWhileTheSourceCannotFit(t *testing.T) {
+	p := startPair(t)
+	p.commit(p.from, write("/small", "one"))
+	r := p.tenantRunner()
+	expect.Is(t, p.to.SetQuota(p.ctx, "runner", bastion.Quota{Bytes: 10_000}), nil)
+	var dials atomic.Int32
+	dial := r.DialSource
+	r.DialSource = func(ctx context.Context) (*bastion.Client, error) {
+		dials.Add(1)
+		return dial(ctx)
+	}
+	p.start(r)
+	p.awaitEqual()
+	p.commit(p.from, write("/large", strings.Repeat("x", 20_000)))
+	p.await("it has stalled", func() bool { return dials.Load() > 1 })
+	p.commit(p.from, bastion.OpDelete(root+"/small"))
+	before := dials.Load()
+	p.await("it has had a whole turn since", func() bool { return dials.Load() > before+1 })
+	expect.Equal(t, p.status().State, mirror.Following)
+	p.awaitFile("/small", "one")
+}
+
+func TestCopyThatIsAlteredWhileItsSourceIsDownIsNotWhole(t *testing.T) {
+	p := startPair(t)
+	p.commit(p.from, write("/f", "one"))
+	r := p.runner()
+	stop, _ := p.start(r)
+	p.awaitEqual()
+	stop()
+	p.commit(p.to, write("/f", "never the source's"))
+	expect.That(mirror.Promote(p.ctx, p.to, root, mirror.PromoteOptions{})).Fails(t, bastion.ErrConflict)
+
+	r.DialSource = func(context.Context) (*bastion.Client, error) { return nil, bastion.ErrUnavailable }
+	p.start(r)
+	p.await("the record says so", func() bool { return p.status().State == mirror.Copying })
+}
+
+func TestPartialPromotionTakesNoTimestampForAQueuesItem(t *testing.T) {
+	p := startPair(t)
+	const snapshot = "/snap-01799609060395652182"
+	p.commit(p.from, write(snapshot, "kept"))
+	p.start(p.runner())
+	p.awaitEqual()
+	expect.That(mirror.Promote(p.ctx, p.to, root, mirror.PromoteOptions{Partial: true})).OK(t)
+	p.awaitFile(snapshot, "kept")
+}
+
 func TestRunnerEndsAtAPromotionThoughItsSourceIsDown(t *testing.T) {
 	p := startPair(t)
 	p.commit(p.from, write("/f", "one"))
