@@ -79,7 +79,7 @@ A page is marked **superseded** where a later one replaced its design. Pages nam
 | [floor](floor.md) | a floor of 7: who raises old data, how old peers are refused, and why the master lease stays |
 | [storage](storage.md) | our own log, and Pebble |
 | [unread-contents](unread-contents.md) | a cell of one that cannot read some files: an empty record, a search by checksum, and a spare manifest |
-| [no-journal](no-journal.md) | file systems without a journal: why a start moves to new folders, and does not refuse |
+| [no-journal](no-journal.md) | file systems without a journal: why a start moves to new folders. **Partly superseded:** [they are now refused](bugs/mount-without-a-journal-destroyed-the-data.md) |
 | [direct-checks](direct-checks.md) | checks that read the disk, and not the page cache |
 | [disk-space](disk-space.md) | a cap that suits the disks, and waiting for room instead of dying |
 | [frame-secret](frame-secret.md) | telling the log's frames from a client's imitation, and keeping what is set aside |
@@ -351,8 +351,13 @@ A page is marked **superseded** where a later one replaced its design. Pages nam
 | [zookeeper-watches-that-never-lie](zookeeper-watches-that-never-lie.md) | which watches ZooKeeper's ACL binds, a note that cannot be kept, and signed numbers |
 | [zookeeper-marks](zookeeper-marks.md) | ZooKeeper's port beside ZooKeeper and at full size; long names, and many ephemeral nodes |
 | [java](java.md) | a library with no dependency and no cache, and one rule for finding a server |
+| [java-network](java-network.md) | why Java keeps its own connections, names and threads |
 | [agent](agent.md) | cached reads for every language, whose session holds a lock, and who may call |
 | [mirror-between-cells](mirror-between-cells.md) | a copy whose every transaction writes its record, and its lag |
 | [overtaken-renewals](overtaken-renewals.md) | repeats of the call `KeepAlive` that cost one another their answers |
 | [shared-cell](shared-cell.md) | every principal's usage, headroom, ZooKeeper's clients without TLS, and Prometheus's discovery |
+| [roll-call](roll-call.md) | a caller greets its addresses itself before it takes a cell, and goes on looking for a restoration |
+| [waiting-on](waiting-on.md) | why a session in jeopardy waits past the grace period for a crowded cell |
+| [order-of-a-revert](order-of-a-revert.md) | the order in which a revert of several transactions opens nothing on the way |
+| [one-flow-control](one-flow-control.md) | for whom a busy principal is held back, credit at completion, and what is left to do |
 | [releasing](releasing.md) | a version without tags, packages, `bastion roll`, Kubernetes and the role for backups; release numbers, and bugs apart from limits |
