@@ -29,3 +29,22 @@ A balancer that speaks only HTTP/1.1 worked with 0.8, so there is a small HTTP/1
   So it is repeated only at a server that has just said that it has a master, and a second session is closed when its answer comes. One whose answer is lost expires after its lease.
 - **The revision seen** travels in the header `Bastion-Seen`. An answer gives the highest that its process has seen, which is simpler than the call's own and as true.
   A server checks a call with no session by a greeting of its own proxy. An agent does not, since that would cost a round trip for each cached read. Its own client shares its callers' revisions instead.
+
+## Measured
+
+Once each, on four cores of a crowded machine, in TLS with three replicas unless it says otherwise.
+
+| | 0.8's library | this |
+|---|---|---|
+| writes a second, from 64 threads | 4,300 to 6,000 | 5,700 to 6,800 |
+| the same, from one | 660 to 800 | 560 to 800 |
+| descriptors of 800 writers after a stall of 4 s | over 4,000, in the test that found it | 20 |
+| 3,000 watches at servers of 0.8, as each replica is frozen in turn | not run | all told within 3.1 s, of which the write took 2.5 |
+| five steps of the wall clock by 100 s, with one replica in the clear | the leader steps down | it does not, and it stops 1.2 s after a step if the cell is frozen |
+| a lease of 3 s, with round trips of 0.8 s and no agent | safe for 30 s | safe for 30 s |
+
+## What went wrong
+
+The first run of torture had 21 violations. Its bridge made a crash by a `shutdown` with no time, and later called `close`, which did nothing only because of a bug that is now fixed.
+So crashed sessions were closed in good order, with no lock-delay and no close in the record. The bridge now tells the cell nothing of a session that has ended.
+The same seed then had none, in 38,923 operations and 15 trials of slow links through agents. No session expired, and the longest wait was 2.7 s.

@@ -81,7 +81,7 @@ final class Bridge {
       case "status" -> { return status(session().lease()); }
       case "await_change" -> session().awaitChange(new Lease(null, null, null, call.unsigned("Argument"), 0));
       case "await_end" -> awaitEnd();
-      case "close" -> client().shutdown(timeout);
+      case "close" -> close();
       case "crash" -> client().shutdown(Duration.ZERO);
       case "check" -> client().check(Sequencer.parse(call.text("Argument")));
       case "read" -> { return read(call.list("Argument", String.class)); }
@@ -133,7 +133,16 @@ final class Bridge {
     while (!lease.state().isFinal()) {
       lease = session().awaitChange(lease);
     }
-    client().close();
+    close();
+  }
+
+  /** The cell is told nothing of a session that has crashed or expired, since the record has no close for it. */
+  private void close() throws InterruptedException {
+    if (session().lease().state().isFinal()) {
+      Threads.closing(() -> client().shutdown(Duration.ZERO));
+    } else {
+      client().shutdown(timeout);
+    }
   }
 
   private Json read(List<String> kindAndPath) throws InterruptedException {
