@@ -8,6 +8,8 @@
 
 **Fix** (`consensus/wallclock.go`). Each reading for a stamp is itself compared with the times that the last pongs told, carried forward on the monotonic clock. So no step can come between the comparison and the reading. And while there is a master the log decides a tie afresh at each pong, so one wrong stamp from an earlier release does no lasting harm.
 
+The next independent test paused the master for 3 s while its clock stepped. No pong was then recent, and the reading was taken as it stood. It is now compared with the last pongs, however old (`TestStepOfAMastersClockDuringAPauseDoesNotMisdateTheLog`).
+
 **P13 is as it was.** Clocks that are right to within a day are still never corrected, with one exception: a master that was frozen unawares takes a reading that is too early. An early stamp only makes a log expire sooner. We did not carry the pongs forward for the calendar too, which would have been simpler: a machine that had been frozen for a week would then have found its log young for up to 2 s.
 
 **Tests.** `TestStepsOfAMastersClockNeverMisdateTheLog`, `TestFollowerGoesBackToItsOwnClockOnceAWrongStampIsReplaced`, and `model/dates.pml`, where the old rules are the controls. `TestLogsExpireAtOnceWhenAllClocksStepTogether` guards the calendar.

@@ -7,11 +7,13 @@
 **Cause.** The time was a filter on each event. Expiry stopped at the first file that was not old.
 
 **Fix.**
-- The time now finds a position: that of the first event, at any path, that is no older (`since.go`). Each page finds it again, so 0.8's clients are served too. An event over a day ahead is passed if old ones follow it. A Go follower drops the time once it has caught up.
+- The time now finds a position: that of the first event, at any path, that is no older (`since.go`). Each page finds it again, so 0.8's clients are served too. A Go follower drops the time once it has caught up.
 - Expiry passes a file that is dated in the future. It passes other files once the old ones behind them span more time than they do (`countExpired`).
+
+We first passed over an event that was more than a day ahead, if old ones followed it. But at a replica whose own clock was nine days behind, the next independent test found right events passed over, with no gap.
 
 Rejected: dating a file no later than the replica's own clock. That does nothing for the master whose clock it was, and lets a follower that is behind drop events early.
 
 **Tests.** `TestATimeOnlySaysWhereTheHistoryBegins`, `TestAnEventFromTheFutureKeepsNoLaterOneBeyondItsAge`, `TestAMasterWhoseClockIsBehindHasNoEarlierEventDropped`.
 
-**Cost.** A page with a time reads one more block. After a step ahead of under a day, `--since` begins too early for that long. Dates alone cannot say which of two clocks was right, so the one that lasted longer is believed: a master that stays ahead, by less than the age, can delay expiry by as long as it did so, and one that stays behind can hasten it by as much.
+**Cost.** A page with a time reads one more block. After a step ahead, `--since` begins too early until that date, or until those events expire. Dates alone cannot say which of two clocks was right, so the one that lasted longer is believed: a master that stays ahead, by less than the age, can delay expiry by as long as it did so, and one that stays behind can hasten it by as much.

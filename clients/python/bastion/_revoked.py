@@ -57,7 +57,7 @@ class Revocation(NamedTuple):
     serial: int
     kind: Kind = Kind.ANY
     issuer: str = ""  # a common name or a key's identifier, in lower case
-    holder: str = ""  # a name, in lower case
+    holder: str = ""  # CELL/NAME, in lower case
 
     def names(self, issuer: Issuer, holder: str | None) -> bool:
         """Report whether this is about a certificate that has its serial number. An authority's has no holder."""
@@ -65,11 +65,12 @@ class Revocation(NamedTuple):
             return False
         if holder is None:
             return Kind.AUTHORITY in self.kind and (_is_unique(self.serial) or bool(self.issuer))
-        return _kind_of(holder) in self.kind and self.holder in ("", _name_of(holder))
+        return _kind_of(holder) in self.kind and self.holder in ("", _cell_and_name(holder))
 
 
-def _name_of(holder: str) -> str:
-    return holder.rpartition("/")[2].translate(_LOWER)
+def _cell_and_name(holder: str) -> str:
+    cell, _, name = holder.translate(_LOWER).split("/", 2)
+    return f"{cell}/{name}"
 
 
 def _kind_of(holder: str) -> Kind:
@@ -141,7 +142,7 @@ def _add_short(revoked: set[Revocation], serial: int, issuer: str, holder: str, 
     if issuer:
         revoked.add(Revocation(serial, meant | Kind.HOLDER, issuer=issuer))
     if holder and not is_known:
-        revoked.add(Revocation(serial, Kind.HOLDER if issuer else meant, holder=_name_of(holder)))
+        revoked.add(Revocation(serial, meant, holder=_cell_and_name(holder)))
     if refusal and meant != Kind.SERVER:
         revoked.add(Revocation(serial, Kind.CLIENT))
     return refusal

@@ -55,8 +55,12 @@ func (h *peerHealth) compareWallClocks(now clock.Instant, pong *pb.PeerMessage, 
 // a stamp too early, and so is safe. To judge a log's age by them would not be.
 func (h *peerHealth) readForStamp(now clock.Instant) time.Time {
 	own := h.cfg.TimeOfDay()
+	var lastReadAt clock.Instant // after a pause no pong is recent, and our clock may have stepped in it
+	for _, p := range h.paths {
+		lastReadAt = max(lastReadAt, p.skew.readAt)
+	}
 	var skews []time.Duration
-	for _, s := range h.votersSkews(now) {
+	for _, s := range h.votersSkews(lastReadAt) {
 		since := clock.LessDrift(now.Sub(s.readAt)) * time.Duration(h.cfg.CalendarSpeed)
 		skews = append(skews, s.told.Add(since).Sub(own))
 	}

@@ -133,6 +133,20 @@ func TestStepsOfAMastersClockNeverMisdateTheLog(t *testing.T) {
 	}
 }
 
+func TestStepOfAMastersClockDuringAPauseDoesNotMisdateTheLog(t *testing.T) {
+	for _, step := range []time.Duration{9 * day, -9 * day} {
+		c, master, rest := servingCell(t, 3)
+		rest[1].crash()
+		c.run(2 * absentAfter)
+		master.pause(2 * absentAfter)
+		master.wallError = step
+		c.run(4 * absentAfter)
+		if c.within(2*stampEvery, func() bool { return c.misdated(rest[0]) != "" }) {
+			t.Fatal(c.misdated(rest[0]))
+		}
+	}
+}
+
 // A master of an earlier release may stamp what its clock showed just after a step.
 func TestFollowerGoesBackToItsOwnClockOnceAWrongStampIsReplaced(t *testing.T) {
 	c, master, rest := servingCell(t, 3)

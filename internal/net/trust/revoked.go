@@ -8,7 +8,7 @@ package trust
 //   - A short one alone names any certificate but a root's and those above our own, which cannot be meant.
 //
 // A name may be misspelt, so it spares a certificate only if the reader can check it. An issuer can be checked, if the
-// reader has its certificate, and so can a role. If it has not, the holder's name must stand in for it: both would have to be wrong.
+// reader has its certificate, and so can a role. If it has not, the URI must stand in for it: both would have to be wrong.
 // A line that the reader's certificates show to be ambiguous is refused.
 //
 // journal/revoked-and-lists.md has the reasons.
@@ -53,7 +53,7 @@ func kindOf(holder Identity) kind {
 type revocation struct {
 	kind   kind
 	issuer string // a common name or a key's identifier, in lower case; or "" for any
-	holder string // a name, in lower case; or "" for any
+	holder string // CELL/NAME, in lower case; or "" for any
 }
 
 // alone is that of a line which gives only a number.
@@ -98,10 +98,8 @@ func (r Revocations) addShort(serial, issuer string, holder Identity, known auth
 	if issuer != "" {
 		r.add(serial, revocation{kind: meant | ofHolder, issuer: issuer})
 	}
-	if hasHolder && issuer == "" {
-		r.add(serial, revocation{kind: meant, holder: lowerASCII(holder.Name)})
-	} else if hasHolder && !isKnown {
-		r.add(serial, revocation{kind: ofHolder, holder: lowerASCII(holder.Name)})
+	if hasHolder && !isKnown {
+		r.add(serial, revocation{kind: meant, holder: cellAndName(holder)})
 	}
 	if err != nil && meant != ofServer {
 		r.add(serial, revocation{kind: ofClient})
@@ -142,8 +140,10 @@ func (line revocation) names(cert *x509.Certificate, isHolder bool) bool {
 		return line.kind&ofAuthority != 0 && (isUnique(Serial(cert)) || line.issuer != "") // mutant:revocation-authority
 	}
 	id, _ := IdentityOf(cert) // one that has none is refused for that
-	return line.kind&kindOf(id) != 0 && (line.holder == "" || line.holder == lowerASCII(id.Name))
+	return line.kind&kindOf(id) != 0 && (line.holder == "" || line.holder == cellAndName(id))
 }
+
+func cellAndName(holder Identity) string { return lowerASCII(holder.Cell + "/" + holder.Name) }
 
 func isIssuedBy(cert *x509.Certificate, issuer string) bool {
 	return isCalled(issuer, cert.Issuer.CommonName, cert.AuthorityKeyId)

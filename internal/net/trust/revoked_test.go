@@ -118,7 +118,7 @@ func TestAnAuthorityKeepsLinesAboutOtherIssuers(t *testing.T) {
 // Each of these could as well be a right line about another certificate.
 func TestKnownIssueASlipThatLooksRightRevokesNothing(t *testing.T) {
 	all := newIssuerCases(t)
-	for _, line := range []string{"1003 bastion://prod/client/carl issuer=clents", "4099 carol's, in decimal"} {
+	for _, line := range []string{"1003 bastion://prod/client/carl issuer=clents", "1003 bastion://prd/client/carol issuer=clents", "4099 carol's, in decimal"} {
 		t.Run(line, func(t *testing.T) {
 			b, err := parseBundle(all.directory(t, "r1", []string{"root"}, line))
 			if err == nil {

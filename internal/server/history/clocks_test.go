@@ -27,7 +27,7 @@ func TestATimeOnlySaysWhereTheHistoryBegins(t *testing.T) {
 	}{
 		{[]time.Duration{time.Hour, 0, 2 * time.Minute, 0}, 1},
 		{[]time.Duration{0, 7 * 24 * time.Hour, time.Hour}, 0},
-		{[]time.Duration{-year, time.Hour, 0, time.Hour}, 2},
+		{[]time.Duration{-year, time.Hour, 0, time.Hour}, 0},
 		{[]time.Duration{time.Hour, -year, 0}, 1},
 		{[]time.Duration{time.Hour, -year}, 1},
 		{[]time.Duration{time.Hour, time.Hour}, 2},
