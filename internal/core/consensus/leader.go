@@ -31,7 +31,6 @@ type leader struct {
 
 	stamps stamper
 	change *voterChange // non-nil from its announcement until it is proposed or given up
-	images Images       // as the operator said with the last addition, for the promotion that follows it
 
 	began       clock.Instant
 	succeeded   string    // the last master that this replica knew of; empty if none

@@ -56,7 +56,7 @@ func (n *Node) tickLeader(now clock.Instant, elapsed time.Duration) {
 	n.leader.tracker.advanceDue(now, n.cfg.lagTimeout()+n.peers.exchangeTime())
 	n.admitRuns(now)
 	n.leader.requestSnapshots(now)
-	if n.leader.advanceChange(now) || n.leader.stampIfDue(now) || n.leader.promoteLearners(now) {
+	if n.leader.advanceChange(now) || n.leader.stampIfDue(now) || n.leader.promoteLearners(now, ImagesMayExist) {
 		n.drain(now)
 	}
 	n.leader.watchSymptoms(now, elapsed)

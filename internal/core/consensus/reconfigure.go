@@ -14,7 +14,8 @@ import (
 // AddMember proposes a new replica, which should be started with an empty disk.
 // It gets an id of its own, even if its name has been used before.
 // It is refused if the promotion that would follow is not allowed (announce.go).
-// It joins as a learner: voters.go says when it becomes a voter.
+// It joins as a learner: voters.go says when it becomes a voter. The operator's word is not kept, since
+// an image may be made at any later time. A promotion that takes it is made by a call that finds the learners ready.
 // A nil error means only that the change is proposed, or already made: it shows
 // in Members when it commits, and may be asked for again if the master changes.
 func (n *Node) AddMember(now clock.Instant, name, addr string, images Images) error {
@@ -30,7 +31,11 @@ func (n *Node) addMember(now clock.Instant, m Member, images Images) error {
 		if d, refused := n.refusals.recent(now)[m.Name]; refused && !n.leader.tracker.answers(now, n.leader.tracker.followers[m.Name]) {
 			return errors.New(d.reason)
 		}
-		return n.leader.planPromotion(now, members, images)
+		if n.leader.promoteLearners(now, images) {
+			n.drain(now)
+			return nil
+		}
+		return n.leader.checkLaterPromotion(now, members, images)
 	}
 	if err := n.leader.checkRoomForMember(); err != nil {
 		return err
@@ -40,7 +45,7 @@ func (n *Node) addMember(now clock.Instant, m Member, images Images) error {
 	if err := members.check(); err != nil {
 		return err
 	}
-	if err := n.leader.planPromotion(now, members, images); err != nil {
+	if err := n.leader.checkLaterPromotion(now, members, images); err != nil {
 		return err
 	}
 	return n.changeMembers(now, members, ImagesMayExist)
@@ -214,25 +219,20 @@ func (ld *leader) proposeMembers(now clock.Instant, members membership) error {
 
 // promoteLearners makes voters of the learners whose time has come. If the leader is busy, a later
 // tick tries again. If it reports true, the caller must drain raft, as after proposeMembers.
-func (ld *leader) promoteLearners(now clock.Instant) (proposed bool) {
+func (ld *leader) promoteLearners(now clock.Instant, images Images) (proposed bool) {
 	names := ld.learnersToPromote(now)
 	if len(names) == 0 || ld.mayChangeMembers(now) != nil {
 		return false
 	}
-	if ld.changeMembers(now, ld.log.position.members.promote(names...), ld.images) != nil {
-		return false
-	}
-	ld.images = ImagesMayExist // the word serves one attempt; the operator's command repeats it
-	return true
+	return ld.changeMembers(now, ld.log.position.members.promote(names...), images) == nil
 }
 
-// planPromotion returns an error if the learners among some members could not be promoted once they have caught up.
-func (ld *leader) planPromotion(now clock.Instant, members membership, images Images) error {
+// checkLaterPromotion returns an error if the learners among some members could not be promoted once they have caught up.
+func (ld *leader) checkLaterPromotion(now clock.Instant, members membership, images Images) error {
 	promoted := members.promotable(members.learners())
 	if promoted == nil {
 		return nil
 	}
-	ld.images = images
 	return ld.checkOverlap(now, members.promote(promoted...), images)
 }
 
@@ -241,7 +241,7 @@ func (ld *leader) checkPromotion(now clock.Instant) error {
 	if ld.mayChangeMembers(now) != nil {
 		return nil
 	}
-	err := ld.checkOverlap(now, ld.log.position.members.promote(ld.learnersToPromote(now)...), ld.images)
+	err := ld.checkOverlap(now, ld.log.position.members.promote(ld.learnersToPromote(now)...), ImagesMayExist)
 	if errors.Is(err, ErrBusy) || errors.Is(err, ErrVoterIsNeeded) {
 		return nil
 	}

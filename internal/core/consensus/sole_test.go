@@ -125,3 +125,26 @@ func TestSoleVoterOfVersionNineDoesNotExpire(t *testing.T) {
 	c.start(c.replicas...)
 	c.awaitMaster()
 }
+
+// An image may be made between the end of the command and the learner's start.
+func TestWordDoesNotOutliveItsCommand(t *testing.T) {
+	for size, learners := range map[int]int{1: 1, 3: 3} {
+		c, master, _ := servingCell(t, size)
+		c.run(timeout)
+		for range learners {
+			c.add(master)
+		}
+		voters, late := size+learners-1, c.addReplica()
+		c.wantGrowthRefused(master, "make no other until the change is complete")
+		c.check(master.node.AddMember(master.clock(), late.name, late.addr(), ImagesDestroyed))
+		c.run(timeout)
+		late.start()
+		c.settle()
+		c.wantVoters(master, voters)
+		master.awaitDetail("--images-destroyed")
+
+		c.images = ImagesDestroyed
+		c.awaitJoining(master, late)
+		c.wantVoters(master, voters+2)
+	}
+}

@@ -16,8 +16,19 @@ func (c *cell) add(master *replica) *replica {
 	r := c.addReplica()
 	r.start()
 	c.check(master.node.AddMember(master.clock(), r.name, r.addr(), c.images))
-	c.await(r.name+" has joined", func() bool { return master.node.HasJoined(master.clock(), r.name) })
+	c.awaitJoining(master, r)
 	return r
+}
+
+// awaitJoining repeats the operator's word, if he gives it, as his command does.
+func (c *cell) awaitJoining(master, r *replica) {
+	c.t.Helper()
+	c.await(r.name+" has joined", func() bool {
+		if c.images == ImagesDestroyed {
+			_ = master.node.AddMember(master.clock(), r.name, r.addr(), c.images) // it is often busy
+		}
+		return master.node.HasJoined(master.clock(), r.name)
+	})
 }
 
 func (c *cell) wantVoters(master *replica, want int) {
