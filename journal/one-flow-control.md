@@ -33,10 +33,20 @@ So **a caller who is not hurried now waits in a flood's queue,** and one that pa
 
 | what a hurried bystander keeps (`lab/security`'s benchmark) | before | after |
 |---|---|---|
-| beside small writes | 0.45 | 0.54; 0.48 |
+| beside small writes | 0.45; 0.52; 0.45 | 0.54; 0.48; 0.47; 0.44 |
 | the same, with 64 in flight; its writes a second | 6,100 | 5,600; 6,700 |
 | beside large writes | 0.65 | 0.92; 0.78 |
-| beside uncached reads | 0.48 | 0.45; 0.37 |
+| beside uncached reads | 0.48; 0.47; 0.45 | 0.45; 0.37; 0.43; 0.45 |
+
+The first figure of each row after the change is from before the last adjustments of the rule. Beside reads the bystander may keep a little less; we did not trace that.
+
+| `bastion-lab neighbours flood --scale 0.2 --trial 6s`, whose steady load is not hurried | before | after |
+|---|---|---|
+| the flood's writes a second | 6,300; 8,200 | 10,600; 12,700; 12,100 |
+| the others' p99 alone, ms | 7; 13 | 28; 8; 16 |
+| the others' p99 beside it, ms | 38; 23 | **42; 45; 39** |
+
+So the aim that a bystander keeps what it kept is met for a hurried one's writes, and **not for the waits of an unhurried one**.
 
 ### What we got wrong, or did not build
 
@@ -65,4 +75,4 @@ It cost no throughput here. But it changes the path of every busy cell, and has 
 4. Then remove, one at a time: the master's two throttles, `largewindow.go`, `loginwindow.go`, `backlog/` and `session/shed.go`. None has been removed. `session/trip.go` may already do most of the work of the last.
 5. One refusal by age at the proxy, for every call but renewals, acknowledgements and releases. Joins, locks, guarded writes and ZooKeeper's calls are still never refused, and nobody has traced why some starve. A follower's limit on the log still withholds credit for locks.
 6. Long polls of watches and feeds, and changes that wait for a cacher, still hold room at a proxy. Only waits for locks give way.
-7. Add the workload of two principals beside a quiet third. Run it, the minute at twice the peak, `bastion-lab neighbours` and the hostile tenant's benchmark beside 0.8, on a quiet machine. None of those has been run with these changes, and nor has Java's library been looked at.
+7. Add the workload of two principals beside a quiet third. Run it, the minute at twice the peak, and the hostile tenant's benchmark beside 0.8, on a quiet machine. None of those has been run with these changes, and nor has Java's library been looked at.
