@@ -312,6 +312,9 @@ func (d *draft) link(path string, n *node, parents bool) *pb.Error {
 }
 
 func (d *draft) unlink(path string) {
+	if e := d.edits.at(d.drafter, path); e.next != e.old && e.old.sameInstance(e.next) && e.old.readers() != e.next.readers() {
+		e.last = e.next
+	}
 	if d.at(path).isZK() {
 		d.unlinkZnode(path)
 		return

@@ -9,6 +9,7 @@ type edit struct {
 	path      string
 	hash      uint32
 	old, next *node
+	last      *node // the old node as it was deleted, if the draft had first changed its readers
 
 	isUncached bool // no cache can know of its path, so it needs no invalidation: see sequential.go and staging.go
 }

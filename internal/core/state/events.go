@@ -18,6 +18,10 @@ import (
 // ActVersion is the first cell version whose log can have an Act.
 const ActVersion = 8
 
+// LastReadersVersion is the first cell version at which a transaction that changes a node's readers, and then
+// deletes it, has an event for each. It takes a version since all replicas must number the events alike.
+const LastReadersVersion = 9
+
 const (
 	// maxUntakenEvents bounds the memory that events take while saves are held up. The older ones then become a gap.
 	maxUntakenEvents = 1 << 18
@@ -158,8 +162,15 @@ func (l *eventLog) noteNewDirs(d *draft) {
 }
 
 func (l *eventLog) noteNewInstance(d *draft, e edit) {
-	if e.old != nil {
-		l.noteChange(pb.HistoryEvent_DELETE, d, e.path, e.old, nil)
+	old := e.old
+	if e.last != nil && d.state.meta.version >= LastReadersVersion { // its contents are judged by those
+		l.noteChange(pb.HistoryEvent_SET_ACL, d, e.path, old, e.last)
+		old = old.clone()
+		old.acl, old.zk = e.last.acl, e.last.zk
+		old.aclGeneration = d.revision
+	}
+	if old != nil {
+		l.noteChange(pb.HistoryEvent_DELETE, d, e.path, old, nil)
 	}
 	if e.next != nil {
 		l.noteNewNode(d, e)

@@ -40,9 +40,10 @@ type feedPager struct {
 	acl  pb.ACL
 
 	net          latestChanges
-	hasWithdrawn bool // see withdraw
-	hasMetPurge  bool // a change that it would have given has been purged
-	resumeWork   int  // see resume
+	fates        map[string]fate // what findFate has said
+	hasWithdrawn bool            // see withdraw
+	hasMetPurge  bool            // a change that it would have given has been purged
+	resumeWork   int             // see resume
 }
 
 // Feed answers one, and returns its work. The caller may know that the subtree had no change from the Feed's revision through a later one.
@@ -165,9 +166,8 @@ func (p *feedPager) addChange(revision uint64, e feedEntry) (ok bool) {
 		c.Contents = parseNode(e.node, &p.stat, &p.acl)
 	}
 	switch {
-	case p.state.feed.rights.readersSet > revision && !p.seesNear(e.path): // mutant:A1-feed-withdrawn
-		dir, _ := name.Split(e.path)
-		return p.withdraw() && (p.highestUnlistable(dir) != "" || p.deleteSubtree(revision, e.path))
+	case p.state.feed.rights.readersSet > revision && !p.stillSees(e.path): // mutant:A1-feed-withdrawn
+		return p.withdraw() && (!p.stillLists(e.path) || p.deleteSubtree(revision, e.path)) && !p.isUnsure
 	case saw != sees && e.kind != pb.FeedChange_CREATED && e.guardsOthers(): // all below it comes or goes too // mutant:P14-directory
 		if saw {
 			return p.deleteSubtree(revision, e.path)
@@ -201,12 +201,23 @@ func (p *feedPager) addChange(revision uint64, e feedEntry) (ok bool) {
 	return true
 }
 
+// stillSees reports whether the subscriber may see both what a path has now, and the last of what it had at the revision at hand.
+func (p *feedPager) stillSees(path string) bool {
+	return p.stillLists(path) && !p.isRefusedAt(path) && !p.isGoneClosed(path) // mutant:A1-feed-gone
+}
+
+// stillLists is stillSees for the directories on the way from the root to a path.
+func (p *feedPager) stillLists(path string) bool {
+	dir, _ := name.Split(path)
+	return p.highestUnlistable(dir) == "" && !p.isGoneClosed(dir)
+}
+
 // addUnreadable says so if a path has become, or has ceased to be, one that a scan passes over. It reports whether the subscriber may still be told.
 func (p *feedPager) addUnreadable(revision uint64, path string, was, is bool) (ok bool) {
 	if was == is {
 		return true
 	}
-	if dir, _ := name.Split(path); p.state.feed.rights.readersSet > revision && p.highestUnlistable(dir) != "" {
+	if p.state.feed.rights.readersSet > revision && !p.stillLists(path) {
 		return p.withdraw()
 	}
 	c := pb.FeedChange{Revision: revision, Path: path}

@@ -133,6 +133,9 @@ func (q *feedRecord) indexLatest(t *tree) {
 		if entries++; entries == fewEdits {
 			entered = map[string]bool{}
 		}
+		if e.setsReaders() {
+			b.index.add(t.readersID(e.path), position, t.corruption)
+		}
 		for path := e.path; path != name.Root && !entered[path]; path, _ = name.Split(path) {
 			b.index.add(t.subtreeID(path), position, t.corruption)
 			if entered != nil {

@@ -235,6 +235,10 @@ func (p *planner) recordForFeeds(d *draft) (setsReaders bool) {
 		before, after := w.guards(e)
 		b = appendNumbers(b, uint64(before)<<32|uint64(after))
 		b = endField(appendNode(beginField(b), e.next, kind), len(b))
+		if e.last != nil {
+			b = appendLastReaders(b, e.path, e.last)
+			setsReaders = true
+		}
 	}
 	if len(b) > emptyLen {
 		b = endField(append(endField(b, start+lengthBytes), w.links...), start)

@@ -183,12 +183,6 @@ func (sub *subscriber) sees(path string, n *node) bool {
 	return n != nil && sub.mayRead(n.readers()) && sub.highestUnlistable(dir) == ""
 }
 
-// seesNear is sees for the node at a path or, if that is absent, the nearest above it.
-func (sub *subscriber) seesNear(path string) bool {
-	dir, _ := name.Split(path)
-	return sub.highestUnlistable(dir) == "" && !sub.isRefusedAt(path)
-}
-
 // isRefusedAt reports whether a path has a node that the subscriber may not read.
 func (sub *subscriber) isRefusedAt(path string) bool {
 	if sub.session.Admin() {

@@ -314,7 +314,7 @@ func (v *viewer) extend(past []version, key pastKey, r *record) ([]version, erro
 			next.hasPrincipal = verdictOf(state.ListHas(e.Old.Contents, v.principal))
 		}
 	}
-	if len(past) > 0 && past[len(past)-1].from == next.from {
+	if len(past) > 0 && past[len(past)-1].from == next.from && past[len(past)-1].deleted == 0 {
 		past = past[:len(past)-1]
 	}
 	return append(past, next), nil

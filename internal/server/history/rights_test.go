@@ -31,6 +31,24 @@ func TestANewFileDoesNotOpenThePastOfAnOldOneOfItsName(t *testing.T) {
 	c.wantHistory(alice, "/listed", "alice put /listed", "alice delete /listed")
 }
 
+func TestAFileThatOneTransactionClosesAndDeletesStaysClosed(t *testing.T) {
+	c := startCell(t, 1, replica.Config{})
+	alice := c.as("alice")
+	c.do(write("/acl/team", "alice"), readers("/", bastion.Everyone))
+	then := c.do(write("/gone", "secret"), write("/replaced", "secret"), write("/narrowed", "v"))
+	c.do(readers("/gone", ""), deleting("/gone"),
+		write("/replaced", "unseen"), readers("/replaced", ""), deleting("/replaced"), write("/replaced", "public"),
+		readers("/narrowed", "team"), deleting("/narrowed"), write("/narrowed", "next"))
+	c.do(deleting("/narrowed"))
+	c.wantAt(alice, "/narrowed", then, "v")
+	reverted := c.revert("/", then)
+	for _, path := range []string{"/gone", "/replaced"} {
+		c.refusesAt(alice, path, then, bastion.ErrPermission)
+		c.wantAt(c.root, path, then, "secret")
+		c.wantAt(alice, path, reverted, "secret")
+	}
+}
+
 func TestADeletedListAdmitsNobodyToWhatWasWrittenWithItsDeletion(t *testing.T) {
 	c := startCell(t, 1, replica.Config{})
 	before := c.do(write("/acl/team", "alice"), write("/f", "old"), readers("/f", "team"))
