@@ -2,7 +2,6 @@ package bastion
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 
@@ -20,8 +19,8 @@ type revertGoal struct {
 	skips []RevertStep
 
 	imported map[string]uint64 // as in a Revert
-	origins  map[uint64]string // what whyImported has said of the files that each revision made
-	progress func(nodes int)   // may be nil
+	origins  *origins
+	progress func(nodes int) // may be nil
 }
 
 func newRevertGoal(ctx context.Context, c *Client, p *past, now Tree, progress func(nodes int)) (*revertGoal, error) {
@@ -31,8 +30,9 @@ func newRevertGoal(ctx context.Context, c *Client, p *past, now Tree, progress f
 	}
 	g := &revertGoal{
 		root: p.query.Path, now: now, then: then, progress: progress,
-		stays: map[string]bool{}, imported: map[string]uint64{}, origins: map[uint64]string{},
+		stays: map[string]bool{}, imported: map[string]uint64{},
 	}
+	g.origins = newOrigins(c, now.Revision, g.reportProgress)
 	g.paths = slices.AppendSeq(slices.Collect(maps.Keys(now.nodes)), maps.Keys(then))
 	slices.Sort(g.paths)
 	g.paths = slices.Compact(g.paths)
@@ -40,11 +40,17 @@ func newRevertGoal(ctx context.Context, c *Client, p *past, now Tree, progress f
 		if differsInZooKeeper(p, path, then[path], now.find(path)) {
 			return nil, pb.Errorf(pb.Code_INVALID, "%s has changed, and only ZooKeeper's clients may change it back; revert a path that is not above it, or use 'bastion get --at'", path)
 		}
-		if err := g.leaveAloneIfNeeded(ctx, c, path); err != nil {
+		if err := g.leaveAloneIfNeeded(ctx, path); err != nil {
 			return nil, err
 		}
 	}
 	return g, nil
+}
+
+func (g *revertGoal) reportProgress() {
+	if g.progress != nil {
+		g.progress(len(g.paths))
+	}
 }
 
 // differsInZooKeeper reports whether a path has, or had, a lasting ZooKeeper node that is not as it was. Either node may be nil.
@@ -69,13 +75,13 @@ func isSameNode(then, now *File) bool {
 }
 
 // leaveAloneIfNeeded takes a path out of the goal if its node, of then or of now, is ephemeral or sequential.
-func (g *revertGoal) leaveAloneIfNeeded(ctx context.Context, c *Client, path string) error {
+func (g *revertGoal) leaveAloneIfNeeded(ctx context.Context, path string) error {
 	then, now := g.then[path], g.now.find(path)
-	whyThen, err := g.whyLeftAlone(ctx, c, path, then)
+	whyThen, err := g.whyLeftAlone(ctx, path, then)
 	if err != nil {
 		return err
 	}
-	whyNow, err := g.whyLeftAlone(ctx, c, path, now)
+	whyNow, err := g.whyLeftAlone(ctx, path, now)
 	switch {
 	case err != nil:
 		return err
@@ -100,7 +106,7 @@ func (g *revertGoal) leaveAloneIfNeeded(ctx context.Context, c *Client, path str
 }
 
 // whyLeftAlone takes a node that may be nil, and returns "" for an ordinary one.
-func (g *revertGoal) whyLeftAlone(ctx context.Context, c *Client, path string, f *File) (why string, err error) {
+func (g *revertGoal) whyLeftAlone(ctx context.Context, path string, f *File) (why string, err error) {
 	switch {
 	case f == nil || f.Dir:
 		return "", nil
@@ -108,58 +114,6 @@ func (g *revertGoal) whyLeftAlone(ctx context.Context, c *Client, path string, f
 		return "an ephemeral file", nil
 	case isNamedByCell(path, f): // mutant:H3-sequential
 		return "a sequential file, such as a queue's item", nil
-	case !g.couldBeImportedSequential(path):
-		return "", nil
 	}
-	why, isKnown := g.origins[f.Instance]
-	if !isKnown {
-		why, err = c.whyImported(ctx, path, f.Instance)
-		g.origins[f.Instance] = why
-		if g.progress != nil {
-			g.progress(len(g.paths))
-		}
-	}
-	return why, err
-}
-
-// isNamedByCell reports whether a file was made as a sequential one: its name has the very revision that made it.
-func isNamedByCell(path string, f *File) bool {
-	number, ok := name.NumberInName(path)
-	return ok && !f.Dir && number == f.Instance
-}
-
-// couldBeImportedSequential reports whether an import or a promotion would have let a sequential file have a path.
-func (g *revertGoal) couldBeImportedSequential(path string) bool {
-	number, ok := name.NumberInName(path)
-	return ok && (name.WasRenamed(name.SequentialEnd(path)) || number >= name.FirstTimedRevision && number <= g.now.Revision)
-}
-
-// whyImported returns "" if a file is known to have been made here, under a name that its writer chose.
-func (c *Client) whyImported(ctx context.Context, path string, instance uint64) (string, error) {
-	for root := path; root != name.Root; root, _ = name.Split(root) {
-		if pb.CheckPath(name.MirrorRecord(root)) != nil {
-			continue
-		}
-		record, err := c.fetchNode(ctx, name.MirrorRecord(root))
-		switch {
-		case err != nil && !errors.Is(err, ErrPermission): // the record of a copy is as readable as the copy
-			return "", err
-		case record != nil && record.Instance <= instance && instance <= record.Generation:
-			return "a sequential file that a mirror has copied", nil
-		}
-	}
-	for e, err := range c.eventsAfter(ctx, path, false, instance-1) {
-		switch {
-		case err != nil:
-			return "", err
-		case e.Op == pb.HistoryEvent_PUT && e.Revision == instance: // mutant:H3-written-here
-			return "", nil
-		case e.Op == pb.HistoryEvent_IMPORT:
-			return "a sequential file that has been imported", nil
-		}
-		if e.Revision > instance {
-			break
-		}
-	}
-	return "perhaps a sequential file that has been imported: the history does not show how it was made", nil
+	return g.origins.whyNamedElsewhere(ctx, path, f.Instance)
 }

@@ -83,9 +83,7 @@ func (r *revertRights) admits(list, path string) bool {
 	if !errors.Is(err, ErrGone) && !errors.Is(err, ErrPermission) {
 		r.err = explainRevert(err, 0, 0)
 	}
-	if r.goal.progress != nil {
-		r.goal.progress(len(r.goal.paths))
-	}
+	r.goal.reportProgress()
 	r.admitted[list] = errors.Is(err, ErrGone)
 	return r.admitted[list]
 }
