@@ -25,12 +25,15 @@ type Revert struct {
 	// ID is the same for two plans only if no file that they could change has changed in between.
 	ID string
 
-	transactions [][]Op // with no guards, but for those of directories above Path
+	root         string // Path, or the highest directory above it that is to be made
+	transactions [][]Op // with no guards, but for that of the directory above root
 	refusal      error  // set if the caller lacks a right that one of several transactions needs
 
 	seenAt   uint64            // the revision at which the subtree was read
 	seen     generations       // of the nodes that are not left alone
 	imported map[string]uint64 // the instances of the sequential files that another cell has named
+
+	widenedLists map[string]bool // the paths of the lists that are to gain members
 }
 
 // A RevertStep is what a Revert does to one path.
@@ -46,7 +49,8 @@ func (r *Revert) Transactions() int { return len(r.transactions) }
 // PlanRevert works out how to make a path, and all below it, as it was just after a revision: contents, ACLs and
 // deletions. It changes nothing. The caller must have had the right to read all of it then, and have it now.
 //
-// Ephemeral files and sequential ones, such as a queue's items, are neither brought back nor removed. It fails with
+// Ephemeral files and sequential ones, such as a queue's items, are neither brought back nor removed, and a list that guards
+// a newer one gains no members. Directories above the path that have gone are made as they were. It fails with
 // ErrInvalid if ZooKeeper's nodes have changed, and with ErrMissed if the history has a gap or a purge since. It takes WithProgress.
 func (c *Client) PlanRevert(ctx context.Context, path string, to uint64, opts ...TreeOption) (*Revert, error) {
 	past, err := newPast(path, to, true)
@@ -71,7 +75,8 @@ func (c *Client) PlanRevert(ctx context.Context, path string, to uint64, opts ..
 	if err != nil {
 		return nil, err
 	}
-	plan.To, plan.seenAt, plan.imported = to, tree.Revision, goal.imported
+	plan.Path, plan.To, plan.seenAt = path, to, tree.Revision
+	plan.imported, plan.widenedLists = goal.imported, goal.widenedLists
 	plan.seen = plan.generationsIn(tree)
 	plan.ID = fmt.Sprintf("%016x", to+plan.seen.sum())
 	return plan, nil
@@ -98,7 +103,7 @@ func (c *Client) Revert(ctx context.Context, plan *Revert, opts ...TreeOption) (
 	}
 	expected := maps.Clone(plan.seen)
 	for i, unguarded := range plan.transactions {
-		ops := expected.guard(plan.Path, unguarded)
+		ops := expected.guard(plan.root, unguarded)
 		revision, err = c.commitWithinQuota(ctx, ops)
 		for i > 0 && waitOutOverload(ctx, err) {
 			revision, err = c.commitWithinQuota(ctx, ops)
@@ -111,6 +116,7 @@ func (c *Client) Revert(ctx context.Context, plan *Revert, opts ...TreeOption) (
 			progress(len(plan.seen))
 		}
 	}
+	maps.DeleteFunc(expected, func(path string, _ nodeGenerations) bool { return !name.IsWithin(path, plan.Path) })
 	// A lone transaction stands unless it is known to have missed something. It may have taken away the caller's right to look.
 	err = c.checkResult(ctx, plan, expected, revision, opts)
 	if errors.Is(err, ErrConflict) || err != nil && len(plan.transactions) > 1 { // mutant:H3-result
@@ -127,6 +133,9 @@ func (c *Client) checkUnchanged(ctx context.Context, plan *Revert, opts []TreeOp
 		return err
 	}
 	if !maps.Equal(plan.generationsIn(tree), plan.seen) { // mutant:H3-meanwhile
+		return changed
+	}
+	if plan.wouldOpenNewFile(tree) {
 		return changed
 	}
 	for e, err := range c.eventsAfter(ctx, plan.Path, true, plan.seenAt) { // a ZooKeeper ACL has no generation

@@ -11,16 +11,19 @@ import (
 
 // A revertGoal says what is to be at each path of a subtree.
 type revertGoal struct {
-	root  string
+	root  string // the revert's path, or the highest directory above that which must be made
 	now   Tree
 	paths []string         // of then and of now, in order
 	then  map[string]*File // the nodes that are to be there
 	stays map[string]bool  // the nodes that are left alone, and the directories above them
 	skips []RevertStep
 
-	imported map[string]uint64 // as in a Revert
-	origins  *origins
-	progress func(nodes int) // may be nil
+	unchanged map[string]bool // the nodes that are left alone, and are as they were
+
+	imported     map[string]uint64 // as in a Revert
+	widenedLists map[string]bool   // likewise
+	origins      *origins
+	progress     func(nodes int) // may be nil
 }
 
 func newRevertGoal(ctx context.Context, c *Client, p *past, now Tree, progress func(nodes int)) (*revertGoal, error) {
@@ -30,7 +33,7 @@ func newRevertGoal(ctx context.Context, c *Client, p *past, now Tree, progress f
 	}
 	g := &revertGoal{
 		root: p.query.Path, now: now, then: then, progress: progress,
-		stays: map[string]bool{}, imported: map[string]uint64{},
+		stays: map[string]bool{}, unchanged: map[string]bool{}, imported: map[string]uint64{}, widenedLists: map[string]bool{},
 	}
 	g.origins = newOrigins(c, now.Revision, g.reportProgress)
 	g.paths = slices.AppendSeq(slices.Collect(maps.Keys(now.nodes)), maps.Keys(then))
@@ -44,7 +47,10 @@ func newRevertGoal(ctx context.Context, c *Client, p *past, now Tree, progress f
 			return nil, err
 		}
 	}
-	return g, nil
+	if err := g.keepSkippedClosed(ctx, c); err != nil {
+		return nil, err
+	}
+	return g, g.addMissingParents(ctx, c, p.query.AsOf)
 }
 
 func (g *revertGoal) reportProgress() {
@@ -88,7 +94,7 @@ func (g *revertGoal) leaveAloneIfNeeded(ctx context.Context, path string) error 
 	case whyNow != "" && then != nil && whyThen == "":
 		return pb.Errorf(pb.Code_CONFLICT, "%s cannot be brought back, since %s has taken its place", path, whyNow)
 	case whyNow != "":
-		if !isSameNode(then, now) {
+		if g.unchanged[path] = isSameNode(then, now); !g.unchanged[path] {
 			g.skips = append(g.skips, RevertStep{Path: path, Detail: whyNow})
 		}
 		if !now.Ephemeral && !isNamedByCell(path, now) {

@@ -88,18 +88,12 @@ func (p *revertPlanner) makeAtomicIfItFits(ctx context.Context, c *Client) error
 
 // aclAbove returns the ACL that a new node at a path would have, or unknownACL. The checks fail once that is no longer so.
 func (c *Client) aclAbove(ctx context.Context, path string) (_ ACL, checks []Op) {
-	for path != name.Root {
-		path, _ = name.Split(path)
-		above, err := c.fetchNode(ctx, path)
-		if err != nil {
-			break
-		}
-		if above != nil {
-			return above.ACL, append(checks, OpCheck(path, IfACLGeneration(above.ACLGeneration)))
-		}
-		checks = []Op{OpCheck(path, IfGeneration(0))}
+	dir, _ := name.Split(path)
+	above, err := c.fetchNode(ctx, dir)
+	if err != nil || above == nil {
+		return unknownACL, nil
 	}
-	return unknownACL, nil
+	return above.ACL, []Op{OpCheck(dir, IfACLGeneration(above.ACLGeneration))}
 }
 
 // isNew takes a path at which a node is to be, and reports whether that must be made.
@@ -146,7 +140,7 @@ func hasSameContents(a, b *File) bool { return a.Checksum == b.Checksum && a.Siz
 
 // planSteps begins afresh. It narrows the given lists first.
 func (p *revertPlanner) planSteps(lists []changedList) error {
-	p.plan = &Revert{Path: p.root, Steps: slices.Clone(p.skips)}
+	p.plan = &Revert{root: p.root, Steps: slices.Clone(p.skips)}
 	p.acls, p.needs = map[string]ACL{}, nil
 	for _, l := range lists {
 		if kept, dropsAny := pb.NarrowList(l.now, l.then); dropsAny { // mutant:H3-lists
@@ -258,7 +252,6 @@ func putStep(path string, then *File) RevertStep {
 
 func (p *revertPlanner) create(path string) {
 	var ops []Op
-	var opts []WriteOption
 	dir, _ := name.Split(path)
 	inherited, isGuarded := p.acls[dir], false
 	switch {
@@ -266,7 +259,6 @@ func (p *revertPlanner) create(path string) {
 		inherited, isGuarded = ACL{}, true
 	case path == p.root:
 		inherited, isGuarded = p.rights.outerACL, p.rights.outerACL != unknownACL
-		opts = []WriteOption{Parents()}
 		ops = append(ops, p.outerChecks...) // mutant:H3-inherited
 	case p.rights.admits(inherited.Read, dir): // or else the caller could not test it
 		isGuarded = true
@@ -276,9 +268,9 @@ func (p *revertPlanner) create(path string) {
 	steps := []RevertStep{putStep(path, then)}
 	if then.Dir {
 		steps[0] = RevertStep{Kind: RecordMkdir, Path: path}
-		ops = append(ops, OpMkdir(path, opts...))
+		ops = append(ops, OpMkdir(path))
 	} else {
-		ops = append(ops, OpCreate(path, then.Bytes(), opts...))
+		ops = append(ops, OpCreate(path, then.Bytes()))
 	}
 	if acl := p.firstACL(path, inherited); !isGuarded || acl != inherited { // mutant:H3-acl
 		step, op := p.setACL(path, inherited, acl)

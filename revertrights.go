@@ -96,7 +96,7 @@ func (r *revertRights) nodeToTry(path string) (node string, _ ACL, first []Op) {
 			continue
 		}
 		if g.now.Len() == 0 {
-			return path, r.outerACL, []Op{OpMkdir(path, Parents())}
+			return path, r.outerACL, []Op{OpMkdir(path)}
 		}
 		dir, _ := name.Split(path) // a sibling inherits as the root will, and nothing need be deleted for it
 		sibling := strings.TrimSuffix(dir, "/") + "/" + rand.Text()[:8]
