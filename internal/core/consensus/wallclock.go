@@ -56,8 +56,10 @@ func (h *peerHealth) compareWallClocks(now clock.Instant, pong *pb.PeerMessage, 
 func (h *peerHealth) readForStamp(now clock.Instant) time.Time {
 	own := h.cfg.TimeOfDay()
 	var lastReadAt clock.Instant // after a pause no pong is recent, and our clock may have stepped in it
-	for _, p := range h.paths {
-		lastReadAt = max(lastReadAt, p.skew.readAt)
+	for name, p := range h.paths {
+		if h.log.position.members.isVoter(name) {
+			lastReadAt = max(lastReadAt, p.skew.readAt)
+		}
 	}
 	var skews []time.Duration
 	for _, s := range h.votersSkews(lastReadAt) {
