@@ -10,7 +10,7 @@ from bastion._core.address import join_address
 from bastion._core.addresses import AddressBook
 from bastion._core.connector import Connector
 from bastion._core.monitor import Search
-from bastion._core.pace import Verb
+from bastion._core.pace import Stage, Verb
 from bastion._core.protocol import SECOND, Code
 
 OURS = m.Welcome(cell="cell", cell_id=1, replicas=[m.Address("r:1")])
@@ -231,8 +231,11 @@ class ConnectorTest(unittest.TestCase):
         slow = self.dial()
         quick = self.dial()
         self.assertFalse(self.answer(quick, m.Welcome(cell_id=1, no_master=True)))  # the other has the rest of the round
-        while (action := self.connector.next_action(self.now)) is None:
-            self.now = self.connector.deadline()
+        while (action := self.connector.next_action(self.now)) is None or action[1].stage is Stage.PROBING:
+            if action:
+                self.connector.awake(action[1])
+            else:
+                self.now = self.connector.deadline()
         self.assertEqual(action, (Verb.USE, quick))
         self.connector.opened(self.now, OURS)
         self.assertEqual(self.connector.next_action(self.now), (Verb.CLOSE, slow))

@@ -116,7 +116,7 @@ class Run:
         for line in self.lines.get("fault", []):
             *patterns, kind = [word for word in line if "=" not in word]
             fault = dict(word.split("=") for word in line if "=" in word) | {"": kind}
-            if len(self.dialled) < int(fault.get("after", 0)):
+            if len(self.dialled) < int(fault.get("after", 0)) or self.now < seconds(fault.get("from", 0)):
                 continue
             if fits(server, patterns) and self.dialled.count(server) < float(fault.get("first", "inf")):
                 return fault
@@ -192,10 +192,12 @@ class Run:
 
         self.open.discard(attempt)
         self.present = attempt
+        if "from" in (fault := self.fault_of(self.servers[attempt.address])):
+            self.faults[attempt] = fault
         if self.kind_of(attempt) in ("well", "restored") or "unserved" in self.lines:
             self.served_by = self.servers[attempt.address]
         else:
-            self.after(130 * MILLISECOND if self.args("when") == ["new"] else 2 * SECOND, leave_unless_well)
+            self.after(130 * MILLISECOND if self.args("when") == ["new"] and "from" not in fault else 2 * SECOND, leave_unless_well)
 
     def has_passed(self):
         by = self.args("served")[1:] or ["*"]

@@ -13,9 +13,10 @@ import (
 	"github.com/tallowmere/bastion/internal/test/expect"
 )
 
-// greetings does all that is due, with every connection made at once, and returns the handshakes that begin and the attempts that are closed.
+// greetings does all that is due, with every connection made and every probe answered at once.
+// It returns the handshakes that begin, and the attempts other than probes that are closed.
 func greetings(d *Dialer, now clock.Instant) (begun []Action, closed []ID) {
-	addrs := map[ID]string{}
+	addrs, probes := map[ID]string{}, map[ID]bool{}
 	for a, ok := d.Next(now); ok; a, ok = d.Next(now) {
 		switch a.Verb {
 		case Connect:
@@ -25,8 +26,13 @@ func greetings(d *Dialer, now clock.Instant) (begun []Action, closed []ID) {
 			a.Addr = addrs[a.Attempt]
 			begun = append(begun, a)
 		case Close:
-			closed = append(closed, a.Attempt)
-		case LookUp, Use, Probe:
+			if !probes[a.Attempt] {
+				closed = append(closed, a.Attempt)
+			}
+		case Probe:
+			probes[a.Attempt] = true
+			d.Awake(a.Attempt)
+		case LookUp, Use:
 		}
 	}
 	return begun, closed

@@ -35,6 +35,7 @@ type attempt struct {
 	roundTrip time.Duration // how long it took to connect
 	isLate    bool          // its silence in this stage has been counted
 	welcome   *pb.Welcome   // once it is held
+	hold      hold          // likewise
 }
 
 func (a *attempt) isAt(server string) bool { return a.server == server || a.remote == server }
@@ -91,6 +92,7 @@ func (d *Dialer) advance(now clock.Instant) {
 	}
 	if e.vote != nil {
 		d.advanceVote(now)
+		d.probeHeld(now)
 	}
 	if e.vote == nil && len(d.actions) == 0 && e.isDue(now, d.nextHandshakeAt()) {
 		d.tryBest(now)
@@ -297,6 +299,7 @@ func (d *Dialer) Connected(now clock.Instant, id ID, remote string) {
 	p := e.find(a.server)
 	p.isDown = false
 	p.dueAt = now
+	d.closeRedials(a.server)
 	isUnranked := e.vote != nil || e.lookFor(a.server) == nil
 	if isUnranked || now >= d.nextHandshakeAt() && e.attemptAt(a.server, greeting) == nil {
 		d.greet(now, a)

@@ -68,6 +68,7 @@ func (d *Dialer) probe(now clock.Instant, servers []*endpoint, timeout time.Dura
 func (d *Dialer) Awake(id ID) {
 	if a := d.attempt(id); a != nil {
 		d.effort.find(a.server).isAwake = true
+		d.effort.noteAwake(a)
 		d.close(a)
 	}
 }

@@ -101,6 +101,15 @@ func (d *Dialer) mayCall() bool {
 	return d.mayConnect() || !slices.ContainsFunc(d.census.awaited(roll.cell), func(server string) bool { return roll.calls[server] != nil })
 }
 
+// closeRedials follows a connection to a server. If the roll call has dialled it twice, one handshake is enough.
+func (d *Dialer) closeRedials(server string) {
+	if v := d.effort.vote; v != nil && v.roll.calls[server] != nil {
+		for a := d.effort.attemptAt(server, connecting); a != nil; a = d.effort.attemptAt(server, connecting) {
+			d.close(a)
+		}
+	}
+}
+
 func (d *Dialer) dialFor(now clock.Instant, server string, c *call) {
 	c.dials++
 	d.connect(now, d.effort.find(server))

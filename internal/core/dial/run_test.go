@@ -191,7 +191,7 @@ func (r *run) faultOf(server string) map[string]string {
 			}
 		}
 		fault[""] = words[len(words)-1]
-		if after, _ := strconv.Atoi(fault["after"]); len(r.dialled) < after {
+		if after, _ := strconv.Atoi(fault["after"]); len(r.dialled) < after || r.now < clock.Instant(seconds(fault["from"])) {
 			continue
 		}
 		if first, err := strconv.Atoi(fault["first"]); fits(server, words[:len(words)-1]) && (err != nil || earlier < first) {
@@ -316,12 +316,15 @@ func (r *run) withoutLost(w *pb.Welcome) *pb.Welcome {
 // use leaves a server that is of no use as a session does: soon if it has yet to open, and otherwise after some seconds.
 func (r *run) use(c *conn) {
 	r.present = c
+	if fault := r.faultOf(c.server); fault["from"] != "" {
+		c.fault = fault
+	}
 	if kind := r.kindOf(c); kind == "well" || kind == "restored" || r.has("unserved") {
 		r.servedBy = c.server
 		return
 	}
 	stay := 2 * time.Second
-	if r.args("when", "lost")[0] == "new" {
+	if r.args("when", "lost")[0] == "new" && c.fault["from"] == "" {
 		stay = 130 * time.Millisecond
 	}
 	r.after(stay, func() {

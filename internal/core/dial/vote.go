@@ -59,15 +59,14 @@ func (d *Dialer) holdForVote(now clock.Instant, a *attempt) bool {
 	if w.Error != nil || slices.ContainsFunc(e.attempts, isAsGood) {
 		return false
 	}
-	a.stage = held
-	a.endsAt = now.Add(restorationWait + turn) // after which its answer is too old to go by
+	a.beginHold(now)
 	return true
 }
 
 func (d *Dialer) advanceVote(now clock.Instant) {
 	e, v := d.effort, d.effort.vote
 	d.timeTargets()
-	isAwaited := func(a *attempt) bool { return a.stage != held && slices.Contains(v.targets, a.server) }
+	isAwaited := func(a *attempt) bool { return a.stage != held && a.stage != probing && slices.Contains(v.targets, a.server) }
 	if v.targets != nil && (!slices.ContainsFunc(e.attempts, isAwaited) || e.isDue(now, v.endsAt)) { // mutant:identity-advanceVote
 		d.census.EndRound(v.targets)
 		v.targets = nil
@@ -143,6 +142,7 @@ func (d *Dialer) endVote(now clock.Instant) {
 	e.useless = 0
 	e.misses = 0
 	e.pauseUntil = now
+	d.dropSilentHeld(now)
 	for _, a := range slices.Backward(slices.Clone(e.attempts)) {
 		if a.stage == held && d.attempt(a.id) != nil {
 			d.judge(now, a)

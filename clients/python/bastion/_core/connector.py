@@ -10,7 +10,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from .. import errors
-from . import messages
+from . import held, messages
 from .address import canonical
 from .addresses import AddressBook, Placement
 from .dial_params import (
@@ -91,6 +91,7 @@ class Connector:
             e.note_silences(now)
             if self._vote and self._vote.advance(now):
                 self._end_vote(now)
+            held.probe(now, e)
             is_dialling = not self._present or self._has_goal() or e.attempts
             if is_dialling and not self._vote and not self._actions:
                 e.try_best(now)
@@ -125,11 +126,14 @@ class Connector:
     def connected(self, now: int, a: Attempt, remote: str) -> None:
         if a in self._effort.attempts:
             self._effort.connected(now, a, remote)
+            if self._vote and self._vote.roll:
+                self._vote.roll.close_redials(a.server)
 
     def awake(self, a: Attempt) -> None:
         """Note that a server has closed the connection of a probe."""
         if a in self._effort.attempts:
             self._effort.table.find(a.server).is_awake = True
+            held.note_awake(self._effort, a)
             self._effort.end(a)
 
     def failed(self, now: int, a: Attempt, error: Exception) -> None:
@@ -235,6 +239,7 @@ class Connector:
         e.is_voting = False
         e.useless = e.table.misses = 0
         e.pause_until = now
+        held.drop_silent(now, e)
         for a in reversed(e.in_stage(Stage.HELD)):
             if a.welcome and a in e.attempts:
                 self._judge(now, a, a.welcome)

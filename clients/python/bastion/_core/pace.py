@@ -55,6 +55,10 @@ class Attempt:
     is_late: bool = False  # its silence in this stage has been counted
     hello: messages.Hello | None = None  # once it may be sent
     welcome: messages.Welcome | None = None
+    # Once it is held: how long its server has to answer a probe, since when that has run, and when an unanswered probe was sent.
+    allowance: int = 0
+    awake_at: int = 0
+    probed_at: int = NEVER
 
     def distance(self) -> int:
         """Return the time that a handshake is allowed for its two round trips."""
@@ -247,12 +251,12 @@ class Effort:
         self._has_probed = True
         others = sorted(self._untried(), key=lambda p: not p.is_member)
         if greeted + len(others) > QUICK_HANDSHAKES + 1:  # or else all will soon have been greeted
-            self._probe(now, others[:MAX_PROBES], TURN + latest.distance())
+            self.probe(now, others[:MAX_PROBES], TURN + latest.distance())
 
     def hurry(self, now: int) -> None:
         """Probe the best few before any is greeted."""
         if len(others := self._untried()) > 1:
-            self._probe(now, others[:QUICK_HANDSHAKES], TURN)
+            self.probe(now, others[:QUICK_HANDSHAKES], TURN)
             self.pause_until = max(self.pause_until, now + STAGGER)
 
     def _untried(self) -> list[Endpoint]:
@@ -260,7 +264,7 @@ class Effort:
         found = [p for p in self.table.endpoints.values() if self._wants(p) and not p.failures and p.server not in being_tried]
         return sorted(found, key=self.table.preference)
 
-    def _probe(self, now: int, servers: list[Endpoint], timeout: int) -> None:
+    def probe(self, now: int, servers: list[Endpoint], timeout: int) -> None:
         for p in servers:
             a = Attempt(p.server, p.address_to_dial(), now, now + timeout, Stage.PROBING)
             self.attempts.append(a)

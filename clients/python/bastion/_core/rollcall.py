@@ -40,6 +40,12 @@ class RollCall:
         if server in self._calls and server not in self._census.running(self.cell_id):
             self._calls[server] = _Call(at, is_deferred=True)
 
+    def close_redials(self, server: str) -> None:
+        """Follow a connection to a server. If that has been dialled twice, one handshake is enough."""
+        if server in self._calls:
+            for a in self._effort.in_stage(Stage.CONNECTING, server):
+                self._effort.end(a)
+
     def _call(self, now: int, server: str, slowest: int) -> int | None:
         """Dial a server if that is due. Return when its wait ends, or None if it has refused, hung up or answered for no cell."""
         e = self._effort

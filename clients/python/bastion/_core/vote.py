@@ -1,8 +1,8 @@
 """Greets a new client's servers in rounds, so that its census can tell which cell they mean. It follows vote.go in internal/core/dial."""
 
-from . import messages
+from . import held, messages
 from .census import MAX_TARGETS, Census
-from .dial_params import LONGEST_WAIT, MIN_PAUSE, RESTORATION_WAIT, TURN
+from .dial_params import LONGEST_WAIT, MIN_PAUSE, TURN
 from .pace import Attempt, Effort, Stage
 from .protocol import NEVER
 from .rollcall import RollCall
@@ -36,15 +36,14 @@ class Vote:
         kept = [b.welcome for b in self._effort.in_stage(Stage.HELD) if b.welcome and b.welcome.cell_id == welcome.cell_id]
         if welcome.error or any(welcome.no_master or not other.no_master for other in kept):
             return False
-        a.stage = Stage.HELD
-        a.ends_at = now + RESTORATION_WAIT + TURN  # after which its answer is too old to go by
+        held.begin(now, a)
         return True
 
     def advance(self, now: int) -> bool:
         """Do what is due, and report whether the cell is known."""
         e = self._effort
         self._time_targets()
-        is_awaited = any(a.stage is not Stage.HELD and a.server in self._targets for a in e.attempts)
+        is_awaited = any(a.stage not in (Stage.HELD, Stage.PROBING) and a.server in self._targets for a in e.attempts)
         if self._targets and (not is_awaited or e.is_due(now, self._ends_at)):
             self._census.end_round(self._targets)
             self._targets = []
