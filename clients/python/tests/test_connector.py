@@ -15,6 +15,7 @@ from bastion._core.protocol import SECOND, Code
 
 OURS = m.Welcome(cell="cell", cell_id=1, replicas=[m.Address("r:1")])
 OTHER = m.Welcome(cell="cell", cell_id=2, error=m.Error(Code.INVALID, "this is another cell"))
+LATEST = SECOND + 7 * SECOND // 2  # the clock starts at one second, and a silent address has 3.5
 
 
 class InOrder(random.Random):
@@ -110,14 +111,14 @@ class ConnectorTest(unittest.TestCase):
         ):
             for order, refuses in itertools.product(itertools.permutations(given.split()), (True, False)):
                 self.assertEqual(self.first_cell(order, servers, refuses), want, order)
-                self.assertTrue(want is None or self.now < 5 * SECOND)
+                self.assertTrue(want is None or self.now <= LATEST)
 
     def test_a_cell_that_is_named_needs_only_one_address(self):
         servers = {"a:1": OURS, "x:1": m.Welcome(cell="other", cell_id=2), "y:1": m.Welcome(cell="other", cell_id=2)}
         for order, refuses in itertools.product(itertools.permutations(["a:1", "old:1", "x:1", "y:1"]), (True, False)):
             for name in "cell@", "0000000000000001@":
                 self.assertEqual(self.first_cell(order, servers, refuses, name), 1, order)
-                self.assertLess(self.now, 5 * SECOND)
+                self.assertLessEqual(self.now, LATEST)
 
     def test_servers_with_no_cell_count_for_none(self):
         def server(name, cell_id, members):
@@ -186,7 +187,7 @@ class ConnectorTest(unittest.TestCase):
             servers = {"a:1": ours, "b:1": ours} | {address: welcome for address, welcome in named.items() if welcome}
             self.assertEqual(self.first_cell(given.split(), servers, False, behind=list(named)), want, behind)
             self.assertTrue(len(behind) < 200 or self.greeted == 3, self.greeted)
-            self.assertTrue(want is None or self.now < 5 * SECOND)
+            self.assertTrue(want is None or self.now <= LATEST)
 
     def test_a_session_names_its_cell_to_every_server(self):
         self.start("a:1")

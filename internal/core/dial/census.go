@@ -50,7 +50,7 @@ type Census struct {
 	answers    map[string]uint64      // the cell that last answered at each server, which stands while that is silent
 	tried      map[string]bool        // the servers that have had a round to answer in, since the last cell was found
 	passedOver map[string]bool        // those that have had their time in a roll call, likewise
-	preferred  []string               // those that the caller was dialling as that began, and so samples first
+	preferred  []string               // those that the caller was dialling as that began, and so samples first, in this order
 	unjoined   map[string]*pb.Welcome // by server, its latest answer as a replica that has joined no cell
 	cells      map[uint64]*cell
 	rounds     int

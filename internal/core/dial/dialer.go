@@ -14,6 +14,7 @@
 //   - goal.go has the reasons to dial while there is a connection;
 //   - vote.go greets servers for a Census, which says which cell is meant (P13);
 //   - rollcall.go greets the rest before that cell is used, and lookout.go afterwards, in case it has been restored;
+//   - headstart.go begins those greetings early if the first is slow;
 //   - held.go checks that the server whose connection waits for that still runs;
 //   - refusal.go says when to give up.
 //

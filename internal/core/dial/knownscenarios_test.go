@@ -43,8 +43,9 @@ func TestKnownIssueClientWithNoSpareSocketIsSlowToPassTwoHungServers(t *testing.
 }
 
 func TestKnownIssueCrowdedServersKeepANewClientFromOneThatIsWell(t *testing.T) {
-	expectToFail(t, `when new
-		fault p[0-4] hangs-up greet=0.7
+	expectToFail(t, `proxies 8
+		when new
+		fault p[0-6] hangs-up greet=0.7
 		served 5`)
 }
 

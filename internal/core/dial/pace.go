@@ -34,6 +34,7 @@ type attempt struct {
 	endsAt    clock.Instant
 	roundTrip time.Duration // how long it took to connect
 	isLate    bool          // its silence in this stage has been counted
+	isAhead   bool          // it was greeted out of turn, and so does not slow the pace: see headstart.go
 	welcome   *pb.Welcome   // once it is held
 	hold      hold          // likewise
 }
@@ -93,6 +94,9 @@ func (d *Dialer) advance(now clock.Instant) {
 	if e.vote != nil {
 		d.advanceVote(now)
 		d.probeHeld(now)
+	}
+	if e.vote == nil {
+		d.greetAhead(now)
 	}
 	if e.vote == nil && len(d.actions) == 0 && e.isDue(now, d.nextHandshakeAt()) {
 		d.tryBest(now)
@@ -159,6 +163,11 @@ func (d *Dialer) nextHandshakeAt() clock.Instant {
 	wait := turn
 	if lease := d.caller.Lease; d.hasSession && lease != 0 {
 		wait = min(turn, lease/handshakesPerLease)
+	}
+	for _, a := range d.effort.attempts {
+		if a.stage == greeting && a.isAhead {
+			open--
+		}
 	}
 	for ; open > quickHandshakes && wait < longestWait; open-- {
 		wait = min(wait*3/2, longestWait)

@@ -63,6 +63,9 @@ const (
 	// A new caller greets so many of the proxies that its cell says are running, or more if the cell knows some only by name.
 	proxySample      = 3
 	namedProxySample = 9
+	// A new caller that has had no answer after headStart greets its other servers at once, if it has at most shortList.
+	headStart = turn / 4
+	shortList = 7
 	// A Lookout's pauses grow by half from the first. At the longest, a million clients make 1,100 greetings a second.
 	firstLookoutPause   = 2 * turn
 	longestLookoutPause = 1200 * turn

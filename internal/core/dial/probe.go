@@ -15,7 +15,7 @@ import (
 func (d *Dialer) probeOthers(now clock.Instant, latest *attempt) {
 	e := d.effort
 	_, greeted, _ := e.handshakes()
-	greetsManyAnyway := e.vote != nil || d.goal.expectsSilence
+	greetsManyAnyway := e.vote != nil || latest.isAhead || d.goal.expectsSilence
 	if e.hasProbed || greeted <= silentBeforeProbes || greetsManyAnyway {
 		return
 	}

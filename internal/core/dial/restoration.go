@@ -46,14 +46,17 @@ func (c *Census) awaited(id uint64) (servers []string) {
 	for _, server := range slices.Concat(c.servers[first:], c.servers[:first]) {
 		isOpen := c.answers[server] == 0 && !c.passedOver[server]
 		switch isRunning := running[server]; {
-		case isRunning && isOpen && slices.Contains(c.preferred, server):
-			fleet = slices.Insert(fleet, 0, server)
 		case isRunning && isOpen:
 			fleet = append(fleet, server)
 		case isRunning:
 			sampled++
 		case isOpen:
 			servers = append(servers, server)
+		}
+	}
+	for _, server := range slices.Backward(c.preferred) {
+		if i := slices.Index(fleet, server); i > 0 {
+			fleet = slices.Insert(slices.Delete(fleet, i, i+1), 0, server)
 		}
 	}
 	sample := proxySample

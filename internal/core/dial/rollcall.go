@@ -38,9 +38,11 @@ func (d *Dialer) callRoll(now clock.Instant) bool {
 	}
 	if v.roll.cell != id {
 		v.roll = rollCall{cell: id, calls: map[string]*call{}}
-		for _, a := range d.effort.attempts {
-			if a.stage != probing {
-				d.census.preferred = append(d.census.preferred, a.server)
+		for _, stage := range []stage{greeting, queued, connecting} {
+			for _, a := range d.effort.attempts {
+				if a.stage == stage && !slices.Contains(d.census.preferred, a.server) {
+					d.census.preferred = append(d.census.preferred, a.server)
+				}
 			}
 		}
 	}

@@ -54,7 +54,7 @@ class Census:
         self._answers: dict[str, int] = {}  # the cell that last answered at each server, which stands while that is silent
         self._tried: set[str] = set()  # the servers that have had a round to answer in, since the last cell was found
         self._passed_over: set[str] = set()  # those that have had their time in a roll call, likewise
-        self._preferred: set[str] = set()  # those that the client was dialling as that began, and so samples first
+        self._preferred: list[str] = []  # those that the client was dialling as that began, and so samples first, in this order
         self._unjoined: dict[str, messages.Welcome] = {}  # by server, its latest answer as a replica that has joined no cell
         self._cells: dict[int, _Known] = {}
         self._rounds = 0
@@ -93,7 +93,7 @@ class Census:
         self._tried.update(targets)
 
     def prefer(self, servers: Iterable[str]) -> None:
-        self._preferred.update(servers)
+        self._preferred.extend(servers)
 
     def pass_over(self, server: str) -> None:
         """Note that an awaited server has had its time."""
@@ -120,6 +120,13 @@ class Census:
         return targets
 
     # What it finds.
+
+    def has_found_a_cell(self) -> bool:
+        return bool(self._cells)
+
+    def count_servers(self) -> int:
+        """Return how many the given addresses stand for. A machine in both families of addresses counts once."""
+        return self._share_of(set())[1]
 
     def is_settled(self) -> bool:
         """Report whether some cell is meant."""
@@ -159,7 +166,7 @@ class Census:
         servers = self._servers_at(self._given)
         first = self._offset % len(servers)
         due = [server for server in servers[first:] + servers[:first] if server not in self._answers and server not in self._passed_over]
-        fleet = sorted((server for server in due if server in running), key=lambda server: server not in self._preferred)
+        fleet = [server for server in dict.fromkeys(self._preferred + due) if server in running and server in due]
         sampled = len(running.intersection(servers)) - len(fleet)
         sample = NAMED_PROXY_SAMPLE if any(map(has_name, self._cells[cell_id].live_proxies())) else PROXY_SAMPLE
         return [server for server in due if server not in running] + fleet[: max(sample - sampled, 0)]

@@ -10,7 +10,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from .. import errors
-from . import held, messages
+from . import headstart, held, messages
 from .address import canonical
 from .addresses import AddressBook, Placement
 from .dial_params import (
@@ -92,6 +92,8 @@ class Connector:
             if self._vote and self._vote.advance(now):
                 self._end_vote(now)
             held.probe(now, e)
+            if not self._has_session and not self._present and not self._vote:
+                headstart.greet_ahead(now, self.census, self.book.cell.addresses, e)
             is_dialling = not self._present or self._has_goal() or e.attempts
             if is_dialling and not self._vote and not self._actions:
                 e.try_best(now)

@@ -53,6 +53,7 @@ class Attempt:
     remote: str = ""
     round_trip: int = 0  # how long it took to connect
     is_late: bool = False  # its silence in this stage has been counted
+    is_ahead: bool = False  # it was greeted out of turn, and so does not slow the pace: see headstart.py
     hello: messages.Hello | None = None  # once it may be sent
     welcome: messages.Welcome | None = None
     # Once it is held: how long its server has to answer a probe, since when that has run, and when an unanswered probe was sent.
@@ -154,7 +155,7 @@ class Effort:
         latest = max(greeting, key=lambda a: a.since)
         if self.expects_silence:
             return latest.since + STAGGER
-        slow = len(greeting) - QUICK_HANDSHAKES
+        slow = sum(not a.is_ahead for a in greeting) - QUICK_HANDSHAKES
         wait = min(int(self.quick_wait * 1.5 ** max(slow, 0)), LONGEST_WAIT)
         return latest.since + max(wait, self.crowd_wait) + latest.distance()
 
@@ -245,7 +246,7 @@ class Effort:
     def _probe_others(self, now: int, latest: Attempt) -> None:
         """Find the servers that run among many that have hung, at no cost in handshakes. It follows probe.go."""
         greeted = len({a.server for a in self.in_stage(Stage.GREETING)})
-        greets_many_anyway = self.is_voting or self.expects_silence
+        greets_many_anyway = self.is_voting or latest.is_ahead or self.expects_silence
         if self._has_probed or greeted <= SILENT_BEFORE_PROBES or greets_many_anyway:
             return
         self._has_probed = True

@@ -22,7 +22,7 @@ class RollCall:
         self._census = census
         self._effort = effort
         self._calls: dict[str, _Call] = {}  # by server
-        census.prefer(a.server for a in effort.attempts if a.stage is not Stage.PROBING)
+        census.prefer(a.server for stage in (Stage.GREETING, Stage.QUEUED, Stage.CONNECTING) for a in effort.in_stage(stage))
 
     def advance(self, now: int, slowest: int, lag: int) -> bool:
         """Greet and time the servers that the cell awaits, and report whether there are any left.
