@@ -230,3 +230,20 @@ func TestCallerThatWasStalledDoesNotTakeTheOldCell(t *testing.T) {
 		t.Errorf("at %v it is connected: %v", now, d.isConnected())
 	}
 }
+
+// An application's dialer may give connections that cannot be half closed.
+func TestHeldServerThatAnswersNoProbeIsGreetedAgainAtOnce(t *testing.T) {
+	cell, w := region()
+	d := expect.That(New(Caller{Cell: cell}, 0)).OK(t)
+	first, _ := greetings(d, 0)
+	d.Answered(0, first[0].Attempt, w)
+	greetings(d, 0)
+	if probe, _ := d.Next(clock.Instant(2 * turn)); probe.Verb != Probe || probe.Addr != first[0].Addr {
+		t.Fatalf("while it waits, it asks for %+v", probe)
+	}
+	begun, closed := greetings(d, clock.Instant(restorationWait))
+	isAgain := func(a Action) bool { return a.Addr == first[0].Addr }
+	if !slices.Contains(closed, first[0].Attempt) || !slices.ContainsFunc(begun, isAgain) {
+		t.Errorf("it began %v, and closed %v", begun, closed)
+	}
+}

@@ -52,15 +52,18 @@ func (e *effort) noteAwake(probe *attempt) {
 	}
 }
 
-// dropSilentHeld closes the held connections whose servers have had their time to answer a probe. Other servers then go first.
+// dropSilentHeld closes the held connections whose servers have had their time to answer a probe.
+// Not every dialer can probe, so each of those servers is greeted again, beside the others.
 func (d *Dialer) dropSilentHeld(now clock.Instant) {
 	e := d.effort
 	for _, a := range slices.Clone(e.attempts) {
 		if a.stage == held && a.hold.probedAt <= now.Add(-a.hold.allowance) {
 			p := e.find(a.server)
-			p.triedAt = now
-			p.isAwake = false
+			p.hasHadTurn = false
+			e.unjoinedAt = clock.Never
 			d.close(a)
+			d.connect(now, p)
+			d.attempt(d.lastID).isAhead = true
 		}
 	}
 }

@@ -34,7 +34,7 @@ type attempt struct {
 	endsAt    clock.Instant
 	roundTrip time.Duration // how long it took to connect
 	isLate    bool          // its silence in this stage has been counted
-	isAhead   bool          // it was greeted out of turn, and so does not slow the pace: see headstart.go
+	isAhead   bool          // it is greeted out of turn, and holds up no other
 	welcome   *pb.Welcome   // once it is held
 	hold      hold          // likewise
 }
@@ -153,7 +153,16 @@ func (e *effort) handshakes() (open, servers int, latest *attempt) {
 
 // nextHandshakeAt returns when one may begin with a server that has none open.
 func (d *Dialer) nextHandshakeAt() clock.Instant {
-	open, _, latest := d.effort.handshakes()
+	var open int
+	latest := &attempt{since: longAgo}
+	for _, a := range d.effort.attempts {
+		if a.stage == greeting && !a.isAhead {
+			open++
+			if a.since > latest.since {
+				latest = a
+			}
+		}
+	}
 	switch {
 	case open == 0 || d.effort.vote != nil:
 		return longAgo
@@ -163,11 +172,6 @@ func (d *Dialer) nextHandshakeAt() clock.Instant {
 	wait := turn
 	if lease := d.caller.Lease; d.hasSession && lease != 0 {
 		wait = min(turn, lease/handshakesPerLease)
-	}
-	for _, a := range d.effort.attempts {
-		if a.stage == greeting && a.isAhead {
-			open--
-		}
 	}
 	for ; open > quickHandshakes && wait < longestWait; open-- {
 		wait = min(wait*3/2, longestWait)
@@ -309,7 +313,7 @@ func (d *Dialer) Connected(now clock.Instant, id ID, remote string) {
 	p.isDown = false
 	p.dueAt = now
 	d.closeRedials(a.server)
-	isUnranked := e.vote != nil || e.lookFor(a.server) == nil
+	isUnranked := e.vote != nil || a.isAhead || e.lookFor(a.server) == nil
 	if isUnranked || now >= d.nextHandshakeAt() && e.attemptAt(a.server, greeting) == nil {
 		d.greet(now, a)
 	}

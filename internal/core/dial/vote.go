@@ -66,7 +66,9 @@ func (d *Dialer) holdForVote(now clock.Instant, a *attempt) bool {
 func (d *Dialer) advanceVote(now clock.Instant) {
 	e, v := d.effort, d.effort.vote
 	d.timeTargets()
-	isAwaited := func(a *attempt) bool { return a.stage != held && a.stage != probing && slices.Contains(v.targets, a.server) }
+	isAwaited := func(a *attempt) bool {
+		return a.stage != held && a.stage != probing && slices.Contains(v.targets, a.server)
+	}
 	if v.targets != nil && (!slices.ContainsFunc(e.attempts, isAwaited) || e.isDue(now, v.endsAt)) { // mutant:identity-advanceVote
 		d.census.EndRound(v.targets)
 		v.targets = nil

@@ -31,10 +31,11 @@ def note_awake(e: Effort, answered: Attempt) -> None:
 
 
 def drop_silent(now: int, e: Effort) -> None:
-    """Close the held connections whose servers have had their time to answer a probe. Other servers then go first."""
+    """Close the held connections whose servers have had their time to answer a probe.
+
+    Not every dialer can probe, so each of those servers is greeted again, beside the others.
+    """
     for a in e.in_stage(Stage.HELD):
         if a.probed_at <= now - a.allowance:
-            p = e.table.find(a.server)
-            p.tried_at = now
-            p.is_awake = False
             e.end(a)
+            e.connect(now, e.table.find(a.server)).is_ahead = True

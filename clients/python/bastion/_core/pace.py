@@ -53,7 +53,7 @@ class Attempt:
     remote: str = ""
     round_trip: int = 0  # how long it took to connect
     is_late: bool = False  # its silence in this stage has been counted
-    is_ahead: bool = False  # it was greeted out of turn, and so does not slow the pace: see headstart.py
+    is_ahead: bool = False  # it is greeted out of turn, and holds up no other
     hello: messages.Hello | None = None  # once it may be sent
     welcome: messages.Welcome | None = None
     # Once it is held: how long its server has to answer a probe, since when that has run, and when an unanswered probe was sent.
@@ -149,13 +149,13 @@ class Effort:
 
     def _next_handshake_at(self) -> int:
         """Return when one may begin with a server that has none open."""
-        greeting = self.in_stage(Stage.GREETING)
+        greeting = [a for a in self.in_stage(Stage.GREETING) if not a.is_ahead]
         if not greeting or self.is_voting:
             return LONG_AGO
         latest = max(greeting, key=lambda a: a.since)
         if self.expects_silence:
             return latest.since + STAGGER
-        slow = sum(not a.is_ahead for a in greeting) - QUICK_HANDSHAKES
+        slow = len(greeting) - QUICK_HANDSHAKES
         wait = min(int(self.quick_wait * 1.5 ** max(slow, 0)), LONGEST_WAIT)
         return latest.since + max(wait, self.crowd_wait) + latest.distance()
 
@@ -230,7 +230,7 @@ class Effort:
         p.due_at = now
         if p.was_unreachable:
             self.sign_of_life_at = now
-        is_unranked = self.is_voting or a.server not in self.table.endpoints
+        is_unranked = self.is_voting or a.is_ahead or a.server not in self.table.endpoints
         if is_unranked or (now >= self._next_handshake_at() and not self.in_stage(Stage.GREETING, a.server)):
             self.greet(now, a)
 
