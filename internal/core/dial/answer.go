@@ -117,7 +117,7 @@ func (d *Dialer) checkUnjoined(now clock.Instant, w *pb.Welcome) error {
 	}
 	e.unjoinedAt = min(e.unjoinedAt, now)
 	isLast := e.vote == nil && e.haveAllHadTurns() || now.Sub(e.unjoinedAt) >= 2*turn
-	if d.caller.Need == ForSession || d.isConnected() || !isLast {
+	if d.caller.Need == ForSession || d.isConnected() || !isLast || slices.ContainsFunc(e.attempts, (*attempt).isSetAside) {
 		return errUnjoined
 	}
 	return nil

@@ -232,7 +232,7 @@ func TestCallerThatWasStalledDoesNotTakeTheOldCell(t *testing.T) {
 }
 
 // An application's dialer may give connections that cannot be half closed.
-func TestHeldServerThatAnswersNoProbeIsGreetedAgainAtOnce(t *testing.T) {
+func TestHeldServerThatAnswersNoProbeIsGreetedAgainAndKeptAsALastResort(t *testing.T) {
 	cell, w := region()
 	d := expect.That(New(Caller{Cell: cell}, 0)).OK(t)
 	first, _ := greetings(d, 0)
@@ -241,9 +241,11 @@ func TestHeldServerThatAnswersNoProbeIsGreetedAgainAtOnce(t *testing.T) {
 	if probe, _ := d.Next(clock.Instant(2 * turn)); probe.Verb != Probe || probe.Addr != first[0].Addr {
 		t.Fatalf("while it waits, it asks for %+v", probe)
 	}
-	begun, closed := greetings(d, clock.Instant(restorationWait))
-	isAgain := func(a Action) bool { return a.Addr == first[0].Addr }
-	if !slices.Contains(closed, first[0].Attempt) || !slices.ContainsFunc(begun, isAgain) {
-		t.Errorf("it began %v, and closed %v", begun, closed)
+	begun, _ := greetings(d, clock.Instant(restorationWait))
+	if d.isConnected() || !slices.ContainsFunc(begun, func(a Action) bool { return a.Addr == first[0].Addr }) {
+		t.Fatalf("it uses %q, and began %v", d.present.server, begun)
+	}
+	if greetings(d, clock.Instant(restorationWait+turn+stagger)); d.present.server != first[0].Addr {
+		t.Errorf("when no other has answered, it uses %q", d.present.server)
 	}
 }

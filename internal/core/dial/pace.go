@@ -96,6 +96,7 @@ func (d *Dialer) advance(now clock.Instant) {
 		d.probeHeld(now)
 	}
 	if e.vote == nil {
+		d.judgeHeld(now)
 		d.greetAhead(now)
 	}
 	if e.vote == nil && len(d.actions) == 0 && e.isDue(now, d.nextHandshakeAt()) {

@@ -137,17 +137,10 @@ func (d *Dialer) beginRound(now clock.Instant) {
 	}
 }
 
-// endVote judges the answers that were held, the latest first, since that is the best.
 func (d *Dialer) endVote(now clock.Instant) {
 	e := d.effort
 	e.vote = nil
 	e.useless = 0
 	e.misses = 0
 	e.pauseUntil = now
-	d.dropSilentHeld(now)
-	for _, a := range slices.Backward(slices.Clone(e.attempts)) {
-		if a.stage == held && d.attempt(a.id) != nil {
-			d.judge(now, a)
-		}
-	}
 }

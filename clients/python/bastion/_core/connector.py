@@ -91,7 +91,10 @@ class Connector:
             e.note_silences(now)
             if self._vote and self._vote.advance(now):
                 self._end_vote(now)
-            held.probe(now, e)
+            if self._vote:
+                held.probe(now, e)
+            else:
+                self._judge_held(now)
             if not self._has_session and not self._present and not self._vote:
                 headstart.greet_ahead(now, self.census, self.book.cell.addresses, e)
             is_dialling = not self._present or self._has_goal() or e.attempts
@@ -235,15 +238,17 @@ class Connector:
         return not self._present or not self._present.was_of_use or self._goal.takes_any()
 
     def _end_vote(self, now: int) -> None:
-        """Judge the answers that were held, the latest first, since that is the best."""
         e = self._effort
         self._vote = None
         e.is_voting = False
         e.useless = e.table.misses = 0
         e.pause_until = now
-        held.drop_silent(now, e)
+
+    def _judge_held(self, now: int) -> None:
+        """Judge the answers that were held, the latest first, since that is the best."""
+        e = self._effort
         for a in reversed(e.in_stage(Stage.HELD)):
-            if a.welcome and a in e.attempts:
+            if a.welcome and a in e.attempts and held.may_judge(now, e, a):
                 self._judge(now, a, a.welcome)
 
     def _use(self, a: Attempt, welcome: messages.Welcome) -> None:

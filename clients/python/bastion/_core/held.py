@@ -30,12 +30,15 @@ def note_awake(e: Effort, answered: Attempt) -> None:
         a.probed_at = NEVER
 
 
-def drop_silent(now: int, e: Effort) -> None:
-    """Close the held connections whose servers have had their time to answer a probe.
+def may_judge(now: int, e: Effort, a: Attempt) -> bool:
+    """Follow a vote. A server that has left a probe unanswered is the last resort: it may only be taking no new connections.
 
-    Not every dialer can probe, so each of those servers is greeted again, beside the others.
+    Others then have a turn to answer. It is greeted again too, since not every dialer can probe.
     """
-    for a in e.in_stage(Stage.HELD):
-        if a.probed_at <= now - a.allowance:
-            e.end(a)
-            e.connect(now, e.table.find(a.server)).is_ahead = True
+    if a.probed_at > now - a.allowance:
+        return True
+    if a.last_resort_at == NEVER:
+        a.last_resort_at = now + TURN + a.allowance
+        a.ends_at = a.last_resort_at + TURN
+        e.connect(now, e.table.find(a.server)).is_ahead = True
+    return e.is_due(now, a.last_resort_at)

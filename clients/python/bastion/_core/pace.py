@@ -60,6 +60,7 @@ class Attempt:
     allowance: int = 0
     awake_at: int = 0
     probed_at: int = NEVER
+    last_resort_at: int = NEVER  # when it is used though that probe is unanswered
 
     def distance(self) -> int:
         """Return the time that a handshake is allowed for its two round trips."""
