@@ -230,11 +230,14 @@ func (c *Client) callHistory(ctx context.Context, q *pb.HistoryQuery, follows bo
 //
 // It returns once every replica that answers has erased them, and those are a majority of the voters. Any other does so
 // when it returns, and gives nothing meanwhile. A feed that comes to them fails with ErrMissed.
-// Only administrators may call it, and it needs cell version 8.
+// Only administrators may call it. If a replica may still run release 0.8, whose feeds would give them, it erases them and fails with ErrInvalid.
 func (c *Client) Purge(ctx context.Context, path string) (revision uint64, err error) {
 	page, err := c.askHistory(ctx, &pb.HistoryQuery{Path: path, Purge: rand.Uint64() | 1})
 	if errors.Is(err, ErrUnavailable) {
 		err = fmt.Errorf("%w: %w", ErrUnknownOutcome, err)
+	}
+	if err == nil && !page.GetIsPurgedFromFeeds() {
+		return 0, pb.PartialPurge("the replica that answered runs")
 	}
 	return page.GetThrough().GetRevision(), err
 }

@@ -84,3 +84,9 @@ func (q *HistoryQuery) validate() *Error {
 func (q *HistoryQuery) Covers(path string) bool {
 	return path == q.Path || q.Recursive && name.IsWithin(path, q.Path)
 }
+
+// PartialPurge is the error of a purge that has not reached the feeds of some replica. It takes the start of a sentence that ends with a release.
+func PartialPurge(replicaRuns string) *Error {
+	return Errorf(Code_INVALID, "the old contents are erased from the history, but %s release 0.8, whose feeds would still give them; "+
+		"upgrade every replica, and purge again", replicaRuns)
+}

@@ -760,13 +760,14 @@ func (x *HistorySearch) GetFound() uint32 {
 }
 
 type HistoryPage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Events        []*HistoryEvent        `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
-	Through       *HistoryPosition       `protobuf:"bytes,2,opt,name=through,proto3" json:"through,omitempty"` // the next query's after
-	More          bool                   `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`      // through is not the present
-	Search        *HistorySearch         `protobuf:"bytes,4,opt,name=search,proto3" json:"search,omitempty"`   // ask again with this, and ignore the rest, which has a gap for those that do not
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Events            []*HistoryEvent        `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
+	Through           *HistoryPosition       `protobuf:"bytes,2,opt,name=through,proto3" json:"through,omitempty"`                                                   // the next query's after
+	More              bool                   `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`                                                        // through is not the present
+	Search            *HistorySearch         `protobuf:"bytes,4,opt,name=search,proto3" json:"search,omitempty"`                                                     // ask again with this, and ignore the rest, which has a gap for those that do not
+	IsPurgedFromFeeds bool                   `protobuf:"varint,5,opt,name=is_purged_from_feeds,json=isPurgedFromFeeds,proto3" json:"is_purged_from_feeds,omitempty"` // with the answer to a purge, or to a replica's settle; release 0.8 purges no feeds, and gives none
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *HistoryPage) Reset() {
@@ -825,6 +826,13 @@ func (x *HistoryPage) GetSearch() *HistorySearch {
 		return x.Search
 	}
 	return nil
+}
+
+func (x *HistoryPage) GetIsPurgedFromFeeds() bool {
+	if x != nil {
+		return x.IsPurgedFromFeeds
+	}
+	return false
 }
 
 // A HistoryBlock heads some events on a disk, or on their way to another replica.
@@ -1110,12 +1118,13 @@ const file_history_proto_rawDesc = "" +
 	"\x06search\x18\t \x01(\v2\x19.bastion.v1.HistorySearchR\x06search\"Z\n" +
 	"\rHistorySearch\x123\n" +
 	"\x06before\x18\x01 \x01(\v2\x1b.bastion.v1.HistoryPositionR\x06before\x12\x14\n" +
-	"\x05found\x18\x02 \x01(\rR\x05found\"\xbd\x01\n" +
+	"\x05found\x18\x02 \x01(\rR\x05found\"\xee\x01\n" +
 	"\vHistoryPage\x120\n" +
 	"\x06events\x18\x01 \x03(\v2\x18.bastion.v1.HistoryEventR\x06events\x125\n" +
 	"\athrough\x18\x02 \x01(\v2\x1b.bastion.v1.HistoryPositionR\athrough\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x121\n" +
-	"\x06search\x18\x04 \x01(\v2\x19.bastion.v1.HistorySearchR\x06search\"\x85\x05\n" +
+	"\x06search\x18\x04 \x01(\v2\x19.bastion.v1.HistorySearchR\x06search\x12/\n" +
+	"\x14is_purged_from_feeds\x18\x05 \x01(\bR\x11isPurgedFromFeeds\"\x85\x05\n" +
 	"\fHistoryBlock\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\x06R\x04cell\x121\n" +
 	"\x05after\x18\x02 \x01(\v2\x1b.bastion.v1.HistoryPositionR\x05after\x125\n" +

@@ -574,6 +574,16 @@ func (m *HistoryPage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsPurgedFromFeeds {
+		i--
+		if m.IsPurgedFromFeeds {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Search != nil {
 		size, err := m.Search.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1047,6 +1057,9 @@ func (m *HistoryPage) SizeVT() (n int) {
 	if m.Search != nil {
 		l = m.Search.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsPurgedFromFeeds {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2712,6 +2725,26 @@ func (m *HistoryPage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPurgedFromFeeds", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPurgedFromFeeds = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

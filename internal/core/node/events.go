@@ -37,5 +37,8 @@ func (n *Node) Guards(paths []string, principal string) (guards []state.Guard, r
 // HasIssued is the state's.
 func (n *Node) HasIssued(revision uint64) bool { return n.state.HasIssued(revision) }
 
+// CellVersion is the state's.
+func (n *Node) CellVersion() uint32 { return n.state.Version() }
+
 // ActiveVoters returns the names of the members that are neither learners nor suspended.
 func (n *Node) ActiveVoters() []string { return n.consensus.Position().ActiveVoterNames() }

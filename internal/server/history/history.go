@@ -62,6 +62,8 @@ type Cell interface {
 	// Guards is as in package node. It returns none if the replica is stopping.
 	Guards(paths []string, principal string) (guards []state.Guard, revision uint64)
 	HasIssued(revision uint64) bool
+	// Version returns the cell's, or zero if the replica is stopping.
+	Version() uint32
 }
 
 // A History is one replica's. It is safe for concurrent use.

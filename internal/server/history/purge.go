@@ -14,8 +14,11 @@ const purgeDelay = pb.SharedPageLife + beat/10
 
 var errUnsettled = overloaded("the purge has begun, but a majority of the voters have yet to finish it")
 
+// feedPurgeVersion is the first cell version at which every member's release keeps purged contents out of its feeds.
+const feedPurgeVersion = 9
+
 // purge answers once a majority of the voters have erased the contents, and so have all the other members that answer.
-// Until then it refuses, and its caller asks again.
+// Until then it refuses, and its caller asks again. It fails for good if a member may still give them in a feed.
 func (h *History) purge(ctx context.Context, q *pb.HistoryQuery, who *pb.Principal) (*pb.HistoryPage, error) {
 	if who.GetRole() != pb.Principal_ADMIN { // mutant:H2-purge-admin
 		return nil, pb.Errorf(pb.Code_PERMISSION, "%s may not purge the history: only administrators may", who.GetName())
@@ -28,13 +31,15 @@ func (h *History) purge(ctx context.Context, q *pb.HistoryQuery, who *pb.Princip
 	mayJudgeSilence := time.Until(deadline) >= pb.HistoryCallTime*3/4
 	peers, _ := h.cell.Peers()
 	hasErased, answers := make([]bool, len(peers)), make([]bool, len(peers))
+	purgesFeeds := make([]bool, len(peers))
 	var asking sync.WaitGroup
 	for i, peer := range peers {
 		asking.Go(func() {
 			reply, _ := h.cell.Call(ctx, peer, &pb.HistoryCall{Status: true}) // which waits for no disk
 			if answers[i] = reply != nil; answers[i] {
-				_, err := h.cell.Call(ctx, peer, &pb.HistoryCall{Settle: at.Proto()})
+				reply, err := h.cell.Call(ctx, peer, &pb.HistoryCall{Settle: at.Proto()})
 				hasErased[i] = err == nil
+				purgesFeeds[i] = reply.GetPage().GetIsPurgedFromFeeds()
 			}
 		})
 	}
@@ -58,7 +63,13 @@ func (h *History) purge(ctx context.Context, q *pb.HistoryQuery, who *pb.Princip
 	if 2*done <= all {
 		return nil, errUnsettled
 	}
-	return &pb.HistoryPage{Through: at.Proto()}, nil
+	if i := slices.Index(purgesFeeds, false); i >= 0 && h.cell.Version() < feedPurgeVersion { // mutant:H2-old-feeds
+		if !answers[i] {
+			return nil, pb.PartialPurge(peers[i].Name + " does not answer, and may run")
+		}
+		return nil, pb.PartialPurge(peers[i].Name + " runs")
+	}
+	return &pb.HistoryPage{Through: at.Proto(), IsPurgedFromFeeds: true}, nil
 }
 
 // settle waits until a purge is done here, and no proxy still shares a page from before this replica heard of it.

@@ -92,6 +92,28 @@ func TestAPurgeNeedsAMajorityOfTheVoters(t *testing.T) {
 	}
 }
 
+func TestAPurgeErasesButFailsWhileAReplicasFeedsMayIgnoreIt(t *testing.T) {
+	for _, test := range []struct{ isBelow9, isOld, isDown, returns bool }{
+		{isBelow9: true, isOld: true},
+		{isBelow9: true, isDown: true},
+		{isBelow9: true, returns: true},
+		{isDown: true, returns: true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t, 3, Config{})
+			asked, other := r.members[0], r.members[2]
+			asked.isBelow9, other.isOld = test.isBelow9, test.isOld
+			if test.isDown {
+				other.stop()
+			}
+			r.logPurge()
+			if got := asked.purges(5); got != test.returns || bytes.Contains(r.members[1].disk(), []byte("hunter2")) {
+				t.Errorf("%+v: got %v, or the secret is left", test, got)
+			}
+		})
+	}
+}
+
 func TestAReplicaThatCatchesUpKeepsNothingBeyondItsAge(t *testing.T) {
 	for _, lag := range []time.Duration{30 * time.Second, 2 * time.Minute} {
 		synctest.Test(t, func(t *testing.T) {

@@ -37,6 +37,8 @@ type member struct {
 	cfg       Config
 	stop      func()
 	isLearner bool
+	isOld     bool                               // it runs a release that purges no feeds
+	isBelow9  bool                               // its cell's version is
 	guard     func(path string) (readers string) // if it is set, the state has applied all
 	aclSetAt  uint64
 
@@ -94,6 +96,13 @@ func (m *member) ProposeAct(*pb.Act) *pb.Error { return nil }
 func (m *member) SaveSoon()                    {}
 func (m *member) HasIssued(uint64) bool        { return true }
 
+func (m *member) Version() uint32 {
+	if m.isBelow9 {
+		return feedPurgeVersion - 1
+	}
+	return feedPurgeVersion
+}
+
 // Guards are those of a state that has applied nothing, and lets everybody read, unless the member has a guard.
 func (m *member) Guards(paths []string, _ string) (guards []state.Guard, revision uint64) {
 	if m.guard != nil {
@@ -131,6 +140,9 @@ func (m *member) Call(ctx context.Context, to *pb.Address, call *pb.HistoryCall)
 		return nil, io.ErrClosedPipe
 	}
 	reply := h.Serve(ctx, call)
+	if call.Settle != nil && m.rig.members[to.Name[0]-'a'].isOld {
+		reply.Page = nil
+	}
 	if m.bytesPerSecond > 0 && !clock.Sleep(ctx, time.Duration(reply.SizeVT())*time.Second/time.Duration(m.bytesPerSecond)) {
 		return nil, ctx.Err()
 	}

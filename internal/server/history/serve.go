@@ -44,6 +44,7 @@ func (h *History) serve(ctx context.Context, call *pb.HistoryCall) (reply *pb.Hi
 	case call.Status:
 		reply = h.status(ctx, call.Revision)
 	case call.Settle != nil:
+		reply.Page = &pb.HistoryPage{IsPurgedFromFeeds: true}
 		err = h.settle(ctx, call.Settle.Value())
 	case call.Copy != nil:
 		err = againIfReplaced(ctx, func() (err error) {

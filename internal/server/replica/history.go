@@ -254,6 +254,11 @@ func (c historyCell) HasIssued(revision uint64) (hasIssued bool) {
 	return hasIssued
 }
 
+func (c historyCell) Version() (version uint32) {
+	c.r.inputs.ask(func(clock.Instant) { version = c.r.node.CellVersion() })
+	return version
+}
+
 func (c historyCell) Voters() (others []string, isVoter bool) {
 	c.r.inputs.ask(func(clock.Instant) { others = c.r.node.ActiveVoters() })
 	isVoter = slices.Contains(others, c.r.cfg.Name)
