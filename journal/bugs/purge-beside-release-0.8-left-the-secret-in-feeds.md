@@ -15,3 +15,5 @@ Nothing in the log makes 0.8 forget a change: the signs that end its feeds are c
 **Cost.** Until the version rises, a purge also fails while a replica is down, since nobody knows which release it will return with. This release's client reports every purge in a cell of 0.8 as failed.
 
 **Left.** A replica that goes back to 0.8 after a purge copies the feeds' record, and ignores the purge. A client of 0.8 that is answered by a replica of 0.8 is told of success.
+
+The test's own script took the purge's success for granted. Its copy does as the error says, upgrading the last replica and purging again, before it reads the feed.

@@ -15,5 +15,5 @@ Not chosen for lists: a refusal, since a live cell nearly always has a newer eph
 
 **Cost.** A caller who may not read a missing parent as it was is refused. Such a list takes a revert of its own.
 
-**Left.** A file that is made while the revert writes is not weighed. A directory that gets its old readers back shows them the names of the skipped files.
+**Left.** A file that is made while the revert writes is not weighed. A directory that gets its old readers back shows them the names of the skipped files (`TestKnownIssueARevertShowsTheNameOfAFileThatItSkips`).
 If a client's revert of several transactions stops, a parent whose old ACL shuts that client out keeps its own parent's writers, since a repeat finds it there.

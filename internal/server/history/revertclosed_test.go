@@ -1,6 +1,7 @@
 package history_test
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/server/replica"
+	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
 func TestARevertMakesMissingParentsAsTheyWere(t *testing.T) {
@@ -83,4 +85,22 @@ func TestARevertOpensNoFileThatItSkips(t *testing.T) {
 		t.Errorf("a repeat takes %d transactions", n)
 	}
 	c.wantAt(bob, "/team/key", c.revert("/acl/team", then), "old")
+}
+
+// The directory gets its old readers back, and only the file's own ACL is weighed.
+func TestKnownIssueARevertShowsTheNameOfAFileThatItSkips(t *testing.T) {
+	c := startCell(t, 1, replica.Config{})
+	then := c.do(bastion.OpMkdir("/d"), readers("/d", bastion.Everyone))
+	c.do(readers("/d", ""))
+	_, err := c.root.CreateSequential(c.ctx, "/d/dismiss-carol-", nil)
+	is(t, err, nil)
+	c.revert("/d", then)
+	tree, err := c.as("bob").ReadTree(c.ctx, "/d")
+	is(t, err, nil)
+	knownbug.Expect(t, func() error {
+		if tree.Unreadable > 0 {
+			return errors.New("bob finds a file that was made while its directory was closed")
+		}
+		return nil
+	})
 }
