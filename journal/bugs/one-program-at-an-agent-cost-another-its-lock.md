@@ -9,7 +9,7 @@
 | While 2,048 watches waited, a free lock could not be tried. | Every `Acquire` was counted with the calls that wait. | It is counted so only once its message says that it waits. |
 
 A later test found that idle connections counted as use: 336 made an agent with 1,024 descriptors refuse every call, and 5,461 filled its memory for connections, so that a renewal's was reset.
-While either pool is three quarters full, the agent now closes the connections that have been idle longest (`TestIdleConnectionsGiveWayOldestFirst`).
+While either pool is three quarters full, the agent now closes the connections that have been idle longest (`TestIdleConnectionsGiveWayOldestFirst`). Those that have yet to bring a request count too, as a third test showed that they must.
 
 **One connection for each session was rejected.** An `Acquire` is two requests with one number, and a caller may repeat a ticket while its first call is under way. A late second reply could then be taken for another request's.
 So a line carries one exchange at a time, is kept only if that was answered, and never carries a number that it has had to repeat.

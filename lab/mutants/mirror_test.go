@@ -16,7 +16,7 @@ func init() {
 		{"mirror", "a runner with fewer rights goes on from another's record", catcher{"mirror", "TestRunnerThatMayReadLessDoesNotGoOnFromAnothersRecord"}, skip("mirror-takeover")},
 		{"mirror", "a runner overlooks what it may not read in the copy", catcher{"mirror", "TestCopyWithANodeThatItsRunnerMayNotReadIsNotWhole"}, never("mirror-hidden")},
 		{"mirror", "an ephemeral file in the copy stops its runner", catcher{"mirror", "TestEphemeralFileInTheCopyKeepsItFromBeingWholeAndStopsNothingElse"}, never("mirror-pinned")},
-		{"mirror", "a state that is too large stops a runner for good", catcher{"mirror", "TestMirrorPassesOverAStateForWhichThereWasNoRoom"}, edit("mirror-room", "extentOfTree(", "false && extentOfTree(")},
+		{"mirror", "a state that is too large stops a runner for good", catcher{"mirror", "TestMirrorPassesOverAStateForWhichThereWasNoRoom"}, edit("mirror-room", "!refused.fitsIn(allowed) || source.weight() <= have.weight()", "false")},
 		{"mirror", "runners are fenced before a promotion is refused", catcher{"mirror", "TestPromotionKeepsAQueueInOrder"}, skip("mirror-order")},
 	}...)
 }

@@ -110,7 +110,7 @@ func (a *Agent) Serve(ctx context.Context) error {
 	}
 	port := web.Port{Data: data, Pages: pages, Welcome: a.router.welcome, Logger: a.cfg.Logger}
 	return port.Serve(ctx, func(srv *http.Server) error {
-		srv.ConnState = newIdleCloser(gate.Clients.Connections, gate.Clients.Memory).note
+		srv.ConnState = newIdleCloser(min(callers/16, 256), gate.Clients.Connections, gate.Clients.Memory).note
 		srv.Handler = keepRoom(gate.Clients.Connections, onFull, srv.Handler)
 		return caller.ServeUnpaced(srv, gate.Listener(a.listener), gate)
 	})

@@ -23,14 +23,16 @@ func (c *heldConn) Close() error {
 
 func TestIdleConnectionsGiveWayOldestFirst(t *testing.T) {
 	roomy, tight := fair.NewEvictingPool(fair.Fixed(1000)), fair.NewEvictingPool(fair.Fixed(80))
-	closer := newIdleCloser(roomy, tight)
+	closer := newIdleCloser(5, roomy, tight)
 	var conns []*heldConn
 	for i := range 200 {
 		c := &heldConn{place: tight.Take(fair.Owner{}, 1, func() { t.Error("the pool filled") })}
 		conns = append(conns, c)
 		closer.note(c, http.StateNew)
-		closer.note(c, http.StateActive)
-		if i >= 10 {
+		if i < 10 || i%2 == 0 { // the others bring no request
+			closer.note(c, http.StateActive)
+		}
+		if i >= 10 && i%2 == 0 {
 			closer.note(c, http.StateIdle)
 		}
 	}

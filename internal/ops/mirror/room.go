@@ -1,8 +1,8 @@
 package mirror
 
 // A runner makes the source's changes in order, so it never gets past a state for which the destination has no
-// room. If the source is now sure to fit, a comparison goes straight to the present.
-// One that might not fit is never begun, since it would spoil the last whole copy.
+// room. If the source fits by now, a comparison goes straight to the present.
+// One that does not fit would spoil the last whole copy.
 
 import (
 	"context"
@@ -39,21 +39,44 @@ func extentOfTree(tree bastion.Tree, root string) (e extent) {
 
 func (e extent) fitsIn(room extent) bool { return e.nodes <= room.nodes && e.bytes <= room.bytes }
 
-// sureRoom returns an extent for which the destination has room, given the copy's and one that was refused.
-// Only a quota can be read. If it was the cell that was full, all that is sure is what the copy has.
-func sureRoom(ctx context.Context, destination *bastion.Client, have, refused extent) (extent, error) {
-	if _, err := destination.Usage(ctx, bastion.Everyone); !errors.Is(err, bastion.ErrPermission) {
-		return have, err // no quota binds an administrator
+// weight is about what a cell is charged for an extent.
+func (e extent) weight() int { return e.nodes*editFraming + e.bytes }
+
+// A prospect says whether a copy of the source as it is now would fit in the destination.
+type prospect int
+
+const (
+	unknown prospect = iota
+	fits
+	doesNotFit
+)
+
+// judgeRoom takes the extents of the source, the copy, and a state that was refused. Only a quota can be read.
+// If it was the cell that was full, the room is what the copy has, since the runner went on until it was stopped.
+func judgeRoom(ctx context.Context, destination *bastion.Client, source, have, refused extent) (prospect, error) {
+	own, err := ownUsage(ctx, destination)
+	allowed := have.plus(extent{unused(own.Quota.Files, own.Files), unused(own.Quota.Bytes, own.Bytes)})
+	switch {
+	case err != nil:
+		return unknown, err
+	case !source.fitsIn(allowed):
+		return doesNotFit, nil
+	case !refused.fitsIn(allowed) || source.weight() <= have.weight(): // mutant:mirror-room
+		return fits, nil
 	}
-	own, err := destination.Usage(ctx, "")
+	return unknown, nil
+}
+
+// ownUsage returns zero for an administrator, whom no quota binds.
+func ownUsage(ctx context.Context, c *bastion.Client) (bastion.Usage, error) {
+	if _, err := c.Usage(ctx, bastion.Everyone); !errors.Is(err, bastion.ErrPermission) {
+		return bastion.Usage{}, err
+	}
+	own, err := c.Usage(ctx, "")
 	if err != nil || len(own) != 1 {
-		return have, err
+		return bastion.Usage{}, err
 	}
-	room := have.plus(extent{unused(own[0].Quota.Files, own[0].Files), unused(own[0].Quota.Bytes, own[0].Bytes)})
-	if refused.fitsIn(room) {
-		return have, nil
-	}
-	return room, nil
+	return own[0], nil
 }
 
 func unused(quota, used uint64) int {

@@ -138,23 +138,24 @@ func (r Runner) takeTurn(ctx context.Context, source *bastion.Client, cell *pb.W
 	}
 	defer lock.Release(ctx) //nolint:errcheck // it goes on, and the session's end does as much
 	r.Logger.Info("keeping the mirror", "path", r.Root, "source", pb.CellID(cell.CellId))
-	mustCompare := false
+	room := unknown
 	if refused != nil { // a comparison passes over the states that are too large, but leaves no whole copy until it has finished
 		tree, err := readSource(ctx, source, r.Root)
 		if err != nil {
 			return err
 		}
-		room, err := sureRoom(ctx, destination, extentOfTree(have, r.Root), *refused)
-		if err != nil {
+		if room, err = judgeRoom(ctx, destination, extentOfTree(tree, r.Root), extentOfTree(have, r.Root), *refused); err != nil {
 			return err
 		}
-		mustCompare = extentOfTree(tree, r.Root).fitsIn(room) // mutant:mirror-room
 	}
-	for ; ; mustCompare = true {
+	for mustCompare := room == fits; ; mustCompare = true {
 		notBefore := time.Now().Add(retryAfter)
 		err := r.keep(ctx, source, cell, &writer{cell: destination, lock: lock.Sequencer()}, mustCompare)
 		if !errors.Is(err, errAltered) && !errors.Is(err, bastion.ErrMissed) {
 			return err
+		}
+		if room == doesNotFit && errors.Is(err, bastion.ErrMissed) {
+			return &noRoomError{pb.Errorf(pb.Code_LIMIT, "a copy of %s would pass the runner's quota", r.Root), *refused}
 		}
 		r.Logger.Info("comparing the copy with its source", "path", r.Root, "because", err)
 		clock.Sleep(ctx, time.Until(notBefore))

@@ -167,11 +167,21 @@ func TestMirrorKeepsItsWholeCopyWhileTheSourceCannotFit(t *testing.T) {
 	p.awaitEqual()
 	p.commit(p.from, write("/large", strings.Repeat("x", 20_000)))
 	p.await("it has stalled", func() bool { return dials.Load() > 1 })
+	wantWhole := func() {
+		t.Helper()
+		before := dials.Load()
+		p.await("it has had a whole turn since", func() bool { return dials.Load() > before+1 })
+		expect.Equal(t, p.status().State, mirror.Following)
+		p.awaitFile("/small", "one")
+	}
 	p.commit(p.from, bastion.OpDelete(root+"/small"))
-	before := dials.Load()
-	p.await("it has had a whole turn since", func() bool { return dials.Load() > before+1 })
-	expect.Equal(t, p.status().State, mirror.Following)
-	p.awaitFile("/small", "one")
+	wantWhole()
+	for range 80 << 20 / bastion.MaxFileSize { // which moves the feed on
+		p.commit(p.from, bastion.OpWrite("/elsewhere", make([]byte, bastion.MaxFileSize)))
+	}
+	wantWhole()
+	expect.Is(t, p.to.SetQuota(p.ctx, "runner", bastion.Quota{}), nil)
+	p.awaitEqual()
 }
 
 func TestCopyThatIsAlteredWhileItsSourceIsDownIsNotWhole(t *testing.T) {
