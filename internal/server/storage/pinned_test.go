@@ -3,6 +3,7 @@ package storage
 import (
 	"testing"
 	"testing/synctest"
+	"time"
 )
 
 const pinnedFiles = 128
@@ -75,6 +76,34 @@ func TestReaderOfAFullStoreCannotFillTheDisk(t *testing.T) {
 			}
 			s.live.reclaimer.blockSaves.Store(false) // nothing reclaims while this goroutine saves
 			s.write(i%pinnedFiles, false)
+		}
+	})
+}
+
+// Deletions leave the replica's memory before the store has saved them.
+func TestDeletionsThatAreYetToBeSavedMakeNoRoomForACopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const kept = pinnedFiles / 8
+		s := newCrowdedStore(t, pinnedFiles, 62)
+		view := must(s.View())
+		defer view.Close()
+		reclaim := func() {
+			time.Sleep(time.Minute)
+			must(s.Headroom(s.space(), time.Now()))
+			check(s.Reclaim(t.Context(), s.space, kept*largeValue))
+			if free := s.space().Free; free < s.capacity/8 {
+				t.Fatalf("it has left %d bytes free of %d", free, s.capacity)
+			}
+		}
+		reclaim()
+		for i := range pinnedFiles {
+			if i%8 != 0 {
+				s.write(i, true)
+			}
+		}
+		reclaim()
+		if size := s.live.usage().current; size > s.space().storeBytes() {
+			t.Errorf("with the deletions saved it still uses %d bytes of %d", size, s.capacity)
 		}
 	})
 }

@@ -14,6 +14,7 @@ package storage
 // will help. But near the end of the disk it waits for Reclaim, or old values would take the room to remove them.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -172,7 +173,7 @@ func (db *database) bytesKeptByViews(unused int64) int64 {
 }
 
 // Reclaim removes old values if the Store has grown large for its disk, and otherwise returns at
-// once. fileBytes is about how much is live. Call it several times a second, from one goroutine.
+// once. fileBytes is about how much will be live once all is saved. Call it several times a second, from one goroutine.
 func (s *Store) Reclaim(ctx context.Context, measure func() Space, fileBytes int64) error {
 	db, err := s.beginGet()
 	if err != nil {
@@ -196,7 +197,13 @@ func (s *Store) Reclaim(ctx context.Context, measure func() Space, fileBytes int
 	r.waited = 0
 	wasOver := r.over.Load()
 	saved, _ := db.progress()
-	result, err := db.reclaim(ctx, measure, fileBytes)
+	// A copy takes all that the Store holds, and that includes the files whose deletions it has yet to save.
+	held, err := db.valueBytes(ctx)
+	held = max(held, fileBytes)
+	result := foundNothing
+	if err == nil {
+		result, err = db.reclaim(ctx, measure, held)
+	}
 	// Saves wait only for work that gets somewhere. If none has come in, and the Store is no smaller, this does not.
 	size := db.usage().current
 	now, _ := db.progress()
@@ -204,7 +211,7 @@ func (s *Store) Reclaim(ctx context.Context, measure func() Space, fileBytes int
 	if stuck && result != keptByViews {
 		result = foundNothing
 	}
-	r.last = reclaimRound{saved.index, fileBytes, size, result}
+	r.last = reclaimRound{saved.index, held, size, result}
 	space := measure()
 	wouldFit := fileBytes+space.slack() <= space.storeBytes()
 	r.awaitsViews.Store(result == keptByViews && (wouldFit || space.isRunningOut(now.bytes-r.cleanAt.Load())))
@@ -219,6 +226,19 @@ func (s *Store) Reclaim(ctx context.Context, measure func() Space, fileBytes int
 		return nil
 	}
 	return err
+}
+
+// valueBytes returns the size of the live records' values. It reads none that is in a blob file.
+func (db *database) valueBytes(ctx context.Context) (bytes int64, _ error) {
+	iter, err := db.pebble.NewIter(nil)
+	if err != nil {
+		return 0, db.fail(err)
+	}
+	for ok := iter.First(); ok && ctx.Err() == nil && db.latch.err() == nil; ok = iter.Next() {
+		value := iter.LazyValue()
+		bytes += int64(value.Len())
+	}
+	return bytes, cmp.Or(db.fail(iter.Close()), ctx.Err())
 }
 
 // isReclaimDue reports whether a Store that is large for its disk should try again to remove old values.
