@@ -8,7 +8,7 @@
 
 **Fix.**
 - The time now finds a position: that of the first event, at any path, that is no older (`since.go`). Each page finds it again, so 0.8's clients are served too. A Go follower drops the time once it has caught up.
-- Expiry passes a file that is dated in the future. It passes other files once the old ones behind them span more time than they do (`countExpired`).
+- Expiry passes a file that is dated in the future. At first it passed other files once the old ones behind them spanned more time than they did, which [dropped events early](a-clock-that-was-behind-dropped-earlier-events.md).
 
 We first passed over an event that was more than a day ahead, if old ones followed it. But at a replica whose own clock was nine days behind, the next independent test found right events passed over, with no gap.
 
@@ -16,4 +16,4 @@ Rejected: dating a file no later than the replica's own clock. That does nothing
 
 **Tests.** `TestATimeOnlySaysWhereTheHistoryBegins`, `TestAnEventFromTheFutureKeepsNoLaterOneBeyondItsAge`, `TestAMasterWhoseClockIsBehindHasNoEarlierEventDropped`.
 
-**Cost.** A page with a time reads one more block. After a step ahead, `--since` begins too early until that date, or until those events expire. Dates alone cannot say which of two clocks was right, so the one that lasted longer is believed: a master that stays ahead, by less than the age, can delay expiry by as long as it did so, and one that stays behind can hasten it by as much.
+**Cost.** A page with a time reads one more block. After a step ahead, `--since` begins too early until that date, or until those events expire.

@@ -85,3 +85,21 @@ func TestAMasterWhoseClockIsBehindHasNoEarlierEventDropped(t *testing.T) {
 		wantContents(t, r.members[0], "/f", then, "a")
 	})
 }
+
+// The earlier events are in one file that spans no time, and nothing is saved until the clock goes wrong.
+func TestAClockThatIsBehindForLongHasNoEarlierEventDropped(t *testing.T) {
+	const age = 10 * time.Minute
+	for _, behind := range []time.Duration{age / 4, age / 2, age, 2 * age} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newRig(t, 1, Config{Age: age})
+			then := r.save(put("/f", "a"))
+			r.save(put("/f", "b"))
+			for range age / 2 / beat {
+				r.give(Save{}, change{path: "/other", age: behind})
+				time.Sleep(beat)
+			}
+			r.idle(age/2 - 10*beat)
+			wantContents(t, r.members[0], "/f", then, "a")
+		})
+	}
+}

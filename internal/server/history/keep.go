@@ -272,29 +272,36 @@ func (k *keeper) expire(ctx context.Context) error {
 	return nil
 }
 
-// countExpired returns how many of the first files are too old. If an old file follows one that is not, some clock was wrong.
-// The later is believed only if the earlier is dated in the future, or if the old ones span more time than those that hold them up.
-// So a master whose clock is behind cannot have earlier events dropped, and one whose clock is ahead cannot have later ones kept.
-func (k *keeper) countExpired(segments []*segment) (expired int) {
+// countExpired returns how many of the first files are too old. An old date may come from a clock that was behind,
+// so it does not have an earlier file dropped, unless that is dated in the future, or has no events, or is outlived.
+func (k *keeper) countExpired(segments []*segment) int {
 	expiry, future := k.expiry(), timeOfDay()+k.segmentTime()
-	var held, old uint64 // the time that each kind spans, since the last file that goes
-	isHeld := false
-	for i, s := range segments {
-		switch {
-		case s.isOpen:
-			return expired
+	expired := k.countOutlived(segments)
+	for i := expired; i < len(segments) && !segments[i].isOpen; i++ {
+		switch s := segments[i]; {
 		case s.newest < expiry:
-			if old += s.newest - s.oldest; !isHeld || old > held+k.segmentTime()/2 {
-				expired = i + 1
-				held, old, isHeld = 0, 0, false
-			}
-		case s.oldest > future:
-		case isHeld || s.hasEvents(): // a file with none is dated by when it was written, which says nothing of those that follow
-			held += s.newest - s.oldest
-			isHeld = true
+			expired = i + 1
+		case s.oldest <= future && s.hasEvents(): // a file with none is dated by when it was written
+			return expired
 		}
 	}
 	return expired
+}
+
+// countOutlived returns how many of the first files are too old whatever their own dates, because the dates of
+// later ones run through the whole age, up to now, with no leap. A clock that was behind leaps when it is put right.
+func (k *keeper) countOutlived(segments []*segment) int {
+	expiry, reached, step := k.expiry(), timeOfDay(), k.segmentTime()
+	for i, s := range slices.Backward(segments) {
+		if s.newest+step < reached {
+			continue
+		}
+		if s.newest+step < expiry { // a leap of up to one step goes unseen
+			return i + 1
+		}
+		reached = min(reached, s.oldest)
+	}
+	return 0
 }
 
 func (k *keeper) dropOldest(ctx context.Context, s *segment) error {
