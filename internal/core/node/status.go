@@ -94,6 +94,16 @@ func (n *Node) Replicas() []*pb.Address {
 	return replicas
 }
 
+// JoiningReplicas returns the names of the members that have yet to be given a vote.
+func (n *Node) JoiningReplicas() (names []string) {
+	for _, m := range n.consensus.Position().Members() {
+		if m.Learner {
+			names = append(names, m.Name)
+		}
+	}
+	return names
+}
+
 // SilentReplicas returns the addresses of the other members that do not answer this one.
 func (n *Node) SilentReplicas(now clock.Instant) (addrs []string) {
 	for _, r := range n.Replicas() {

@@ -137,6 +137,8 @@ type historyStatus struct {
 	leaves bool
 	reply  *pb.HistoryReply // nil if it gave none
 	isSlow bool             // it gave none in time, though it is in touch with this replica
+
+	isJoining bool // it has yet to be given a vote
 }
 
 // needs reports whether a member that has answered may lack events that another has.
@@ -154,10 +156,10 @@ func (r *Replica) awaitsHistory(request *pb.AdminRequest) *pb.Error {
 		return nil
 	}
 	var members []*pb.Address
-	var silent []string
+	var silent, joining []string
 	var revision uint64
 	r.inputs.ask(func(now clock.Instant) {
-		members, silent = r.node.Replicas(), r.node.SilentReplicas(now)
+		members, silent, joining = r.node.Replicas(), r.node.SilentReplicas(now), r.node.JoiningReplicas()
 		_, revision = r.node.Guards(nil, "")
 	})
 	if !slices.ContainsFunc(members, func(m *pb.Address) bool { return slices.Contains(leavers, m.Name) }) {
@@ -174,7 +176,10 @@ func (r *Replica) awaitsHistory(request *pb.AdminRequest) *pb.Error {
 			ctx, cancel := context.WithTimeout(r.ctx, wait)
 			defer cancel()
 			reply, _ := r.proxy.CallHistory(ctx, m, &pb.HistoryCall{Status: true, Revision: revision})
-			statuses[i] = historyStatus{m.Name, slices.Contains(leavers, m.Name), reply, reply == nil && isInTouch && ctx.Err() != nil}
+			statuses[i] = historyStatus{
+				name: m.Name, leaves: slices.Contains(leavers, m.Name), reply: reply,
+				isSlow: reply == nil && isInTouch && ctx.Err() != nil, isJoining: slices.Contains(joining, m.Name),
+			}
 		})
 	}
 	asking.Wait()
@@ -190,6 +195,7 @@ func (r *Replica) awaitsHistory(request *pb.AdminRequest) *pb.Error {
 
 // mayLeave refuses while a member that stays is copying what the leaver may have, or while none of them is known to have all of that.
 // A leaver that does not answer is waited for only in the second case, and only until it has been silent for a minute.
+// If it is still joining, it may never have run, so it is waited for only while the others expect to copy something.
 func mayLeave(leaver historyStatus, all []historyStatus) *pb.Error {
 	if leaver.reply.GetError() != nil { // it cannot read its own
 		return nil
@@ -206,7 +212,7 @@ func mayLeave(leaver historyStatus, all []historyStatus) *pb.Error {
 		case !s.needs(leaver.name):
 			isSpare = true
 		case !isUp:
-			isSpare = isSpare || slices.Contains(s.reply.Sources.GetSilent(), leaver.name)
+			isSpare = isSpare || slices.Contains(s.reply.Sources.GetSilent(), leaver.name) || leaver.isJoining && !s.reply.IsCopying
 		case s.reply.IsCopying:
 			return pb.Errorf(pb.Code_OVERLOADED, "%s is still copying the history, for which %s may be needed; wait, or stop that one", s.name, leaver.name)
 		}

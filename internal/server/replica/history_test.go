@@ -35,6 +35,8 @@ func TestNoMemberLeavesWithTheOnlyCopyOfTheHistory(t *testing.T) {
 	var (
 		whole     = historyStatus{reply: &pb.HistoryReply{}}
 		down      = historyStatus{}
+		mistyped  = historyStatus{isJoining: true}
+		joining   = historyStatus{isJoining: true, reply: &pb.HistoryReply{}}
 		slow      = historyStatus{isSlow: true}
 		broken    = historyStatus{reply: &pb.HistoryReply{Error: pb.Errorf(pb.Code_OVERLOADED, "not loaded")}}
 		copying   = historyStatus{reply: &pb.HistoryReply{IsCopying: true, Sources: &pb.HistorySources{}}}
@@ -62,6 +64,10 @@ func TestNoMemberLeavesWithTheOnlyCopyOfTheHistory(t *testing.T) {
 		{down, []historyStatus{whole, copying}, true},
 		{down, []historyStatus{copying}, false},
 		{down, []historyStatus{givenUp}, true},
+		{down, []historyStatus{unasked}, false},
+		{mistyped, []historyStatus{unasked}, true},
+		{mistyped, []historyStatus{copying}, false},
+		{joining, []historyStatus{unasked}, false},
 		{broken, []historyStatus{broken}, true},
 	} {
 		c.leaver.name, c.leaver.leaves = "old", true
