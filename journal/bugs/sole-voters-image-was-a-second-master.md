@@ -23,3 +23,7 @@ Without the word at a growth, 2 of the first 300 break P7 or P13. With it 1,400 
 **Cost.** Such a cell of one needs a vouch after a week off, until it is at version 9. One that grew below version 9 is asked for the word when that voter leaves, even if it was given at the growth.
 
 **What remains.** An image that is run by 0.8's own program, if its voter left under 0.8 or its past was forgotten as above. No code of this release takes part in that. The guarantees say to destroy it.
+
+A later independent test showed that this release too serves from such an image while it is under a week old, which the guarantees had denied. That is a bad disk of a present member, in a cell that allows for none.
+The image is just like the disk of a cell of one that never grew, so only the third option would stop it, at the cost of a vouch after every reboot of such a cell.
+The guarantees were corrected, and `TestKnownIssueYoungImageOfASoleVoterOfVersionEightElectsItself` shows it.

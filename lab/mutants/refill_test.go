@@ -27,6 +27,9 @@ var refillMutants = []mutant{
 	{"S4", "a resumed snapshot repeats what had arrived", catcher{"replica", "TestSegmentsArriveOnceAndInOrderOverConnectionsThatBreak"}, skip("S4-resume")},
 	{"P10", "a snapshot fills its link's queue", catcher{"replica", "TestSnapshotFillsANarrowLinkButNotItsQueue"}, never("P10-delayWindow")},
 	{"P10", "a flood outruns a follower that is catching up", catcher{"consensus", "TestFollowerCatchesUpUnderAFlood"}, never("P10-slowsWrites")},
+	{"P10", "a candidate begins a later term while a vote is being saved", slowVoter, never("P10-campaign-mayYetBeWon")},
+	{"P10", "a candidate helps a rival while a vote is being saved", slowVoter, never("P10-preVote-mayYetBeWon")},
+	{"P10", "a slow disk releases its pre-votes to every candidate at once", slowVoter, never("P10-withOneCandidate")},
 	{"P10", "a stalled follower slows writes", catcher{"consensus", "TestWritesAreNotSlowedForAFollowerThatIsStalled"}, edit("P10-isStalled", "|| isStalled", "|| isStalled && false")},
 	{"P10", "a master resigns between two snapshots", catcher{"consensus", "TestMasterDoesNotResignBetweenTwoSnapshots"}, edit("P10-sharedLink", " && !f.sharedLink", "")},
 	{"P10", "the cell waits for a follower's whole replay", catcher{"node", "TestFollowerThatIsSlowToCatchUpDoesNotStopTheCell"}, skip("P10-shortcut")},
@@ -37,3 +40,5 @@ var refillMutants = []mutant{
 	{"P10", "a snapshot yields to a connection that fills the queue", catcher{"replica", "TestSnapshotIsNotStarvedByAConnectionThatFillsTheQueue"}, never("P10-crowdedDelay")},
 	{"V4", "a state in doubt is dropped before its snapshot has come", catcher{"node", "TestStateInDoubtIsKeptUntilASnapshotIsWhole"}, edit("V4-mayDrop", "!n.inDoubt()", "true")},
 }
+
+var slowVoter = catcher{"consensus", "TestElectionWaitsForAVoterWithASlowDisk"}

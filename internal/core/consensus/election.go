@@ -1,8 +1,11 @@
 package consensus
 
 import (
+	"maps"
+
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -30,6 +33,10 @@ type election struct {
 	rejections map[string]*pb.PeerMessage
 	// The confirmations of the latest round, which is numbered len(votes).
 	confirmed map[string]*pb.PeerMessage
+
+	// These two are for mayYetBeWon, and are zero during the pre-vote.
+	preVotes     map[string]*pb.PeerMessage
+	patientUntil clock.Instant
 }
 
 // newElection begins the round of a term whose replies are of the kind expected.
@@ -73,6 +80,22 @@ func (e *election) addVote(msg *pb.PeerMessage) bool {
 // it asks for pre-votes only so that, if it is a copy, it is told so.
 func (e *election) sufficient(votes map[string]*pb.PeerMessage) bool {
 	return votes[e.self.name] != nil && e.self.state != stranded && e.log.electorate.quorum(e.weighVotes(votes))
+}
+
+// mayYetBeWon reports whether the votes would suffice with those that are probably on their way: from voters that
+// gave a pre-vote, have not refused since, and still answer pings. A vote waits for the voter's disk, whose speed we do
+// not know. So meanwhile a candidate neither begins a later term nor helps another to, which would void the vote each time.
+// A request may have been lost, so this ends at patientUntil. It is false of a nil election.
+func (e *election) mayYetBeWon(now clock.Instant, peers *peerHealth) bool {
+	if e == nil || now >= e.patientUntil {
+		return false
+	}
+	expected := maps.Clone(e.preVotes)
+	maps.DeleteFunc(expected, func(name string, _ *pb.PeerMessage) bool {
+		return e.rejections[name] != nil || name != e.self.name && peers.hasFallenSilent(now, name)
+	})
+	maps.Copy(expected, e.votes)
+	return e.sufficient(expected)
 }
 
 // weighVotes returns a function that says what each member adds to an election with these votes.

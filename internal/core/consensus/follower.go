@@ -29,7 +29,7 @@ type follower struct {
 	learner    commitLearner
 
 	votedFor   candidacy
-	deferred   *pb.PeerMessage // the last pre-vote that we ignored for having a live master, since we last heard that
+	deferred   *pb.PeerMessage // the last pre-vote that we ignored for having a live master, or an election that we may yet win, since we last heard a master
 	waitReason string          // why the last campaign failed
 	sickUntil  clock.Instant   // having resigned for a fault of its own, it asks until then to be passed over
 

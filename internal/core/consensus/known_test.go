@@ -1,7 +1,9 @@
 package consensus
 
 import (
+	"errors"
 	"testing"
+	"time"
 
 	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
@@ -44,4 +46,40 @@ func TestKnownIssuePowerCutWithADamagedAndAnEmptyDiskNeedsAVouch(t *testing.T) {
 		t.Fatal("with only the empty disk: ", err)
 	}
 	knownbug.Expect(t, cutPower(true).checkServes)
+}
+
+// The only majority that is left includes a voter that has dropped its state, and takes 10 s over a snapshot.
+func TestKnownIssueCommitsWaitForAVoterThatIsRefilling(t *testing.T) {
+	c := newCell(t, 1, 3)
+	for _, r := range c.replicas {
+		r.cfg.LogBytes = smallLog
+	}
+	c.start(c.replicas...)
+	master := c.settle()
+	c.padding = smallLog / 10
+	c.refill(master, c.except(master)[0], 10*smallLog, smallLog)
+	c.await("it has dropped its state", func() bool { return c.drops > 0 })
+	master.kill()
+	c.await("another is elected", leads(c.except(master)...))
+	knownbug.Expect(t, func() error {
+		if !c.within(5*time.Second, func() bool { return c.latestMaster() != nil }) {
+			return errors.New("no master serves after 5 s")
+		}
+		return nil
+	})
+}
+
+// The image's log is what release 0.8 wrote, before it let the cell grow with no word. It is just like that of a cell which never grew.
+func TestKnownIssueYoungImageOfASoleVoterOfVersionEightElectsItself(t *testing.T) {
+	c, sole := soleVoters["founded"](t)
+	image := disksOf(sole)
+	c.growToThree(sole)
+	c.raiseToVersionNine()
+	c.write(sole, 1)
+	knownbug.Expect(t, func() error {
+		if c.electsInThePast(image, sole) {
+			return errors.New("the image elected itself")
+		}
+		return nil
+	})
 }
