@@ -15,3 +15,6 @@ but a cell of one that then restarted would wait for a replica that may never ha
 **Test.** `TestWordDoesNotOutliveItsCommand`, for one voter and for growth by four.
 
 **Cost.** A growth whose command has ended must be asked for again. The master's line in `bastion status` says so.
+
+**The finder's script** waits for the growth that no longer comes. In a copy, if the cell has not grown after 15 s, the operator checks that the status asks for the word, destroys the image and repeats the command.
+That copy shows two masters before the fix, and none after it.
