@@ -16,7 +16,7 @@ A refusal, or a ping that goes unanswered, ends that at once, and otherwise it e
 | Voters report their sync times | The figure is stale on an idle disk, and every split vote would wait for the slowest. |
 | Count late votes during the next pre-vote | It needs no time limit, but raft cannot go back from pre-candidate to candidate. |
 
-**Tests.** `slowvote_test.go`, with three mutants. On the real programs the election now takes 1.3 s, and `bastion put` 4.8 s in all, since each of its commits waits for the slow disk.
+**Tests.** `slowvote_test.go`, with three mutants. On the real programs the election now takes 1.3 s, and `bastion put` 4.8 to 5.0 s in all. With no fault that command takes 3.0 s there, since each of its commits waits for the slow disk.
 
 **Cost.** If a request for a vote is lost while pings get through, the next try comes after 2 s.
 
