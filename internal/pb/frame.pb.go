@@ -267,10 +267,13 @@ type Welcome struct {
 	// The addresses at which this server's latest call was answered by the member that it called, or was taken and left unanswered,
 	// whether by a member or by a missing proxy. A caller need not wait long for one of them that the cell has lost.
 	ReachedReplicas []string `protobuf:"bytes,64,rep,name=reached_replicas,json=reachedReplicas,proto3" json:"reached_replicas,omitempty"`
-	Zone            string   `protobuf:"bytes,70,opt,name=zone,proto3" json:"zone,omitempty"`                               // this server's, if it names one
-	ProxyZones      []string `protobuf:"bytes,71,rep,name=proxy_zones,json=proxyZones,proto3" json:"proxy_zones,omitempty"` // the zone of each of proxies; empty if none of them names one
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With live_proxies: the IP addresses at which those with host names listen. A name that leads the caller
+	// to one of them has not been moved. It may be cut short or left out, which costs only more greetings.
+	NamedProxyIps []string `protobuf:"bytes,65,rep,name=named_proxy_ips,json=namedProxyIps,proto3" json:"named_proxy_ips,omitempty"`
+	Zone          string   `protobuf:"bytes,70,opt,name=zone,proto3" json:"zone,omitempty"`                               // this server's, if it names one
+	ProxyZones    []string `protobuf:"bytes,71,rep,name=proxy_zones,json=proxyZones,proto3" json:"proxy_zones,omitempty"` // the zone of each of proxies; empty if none of them names one
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Welcome) Reset() {
@@ -418,6 +421,13 @@ func (x *Welcome) GetSilentReplicas() []string {
 func (x *Welcome) GetReachedReplicas() []string {
 	if x != nil {
 		return x.ReachedReplicas
+	}
+	return nil
+}
+
+func (x *Welcome) GetNamedProxyIps() []string {
+	if x != nil {
+		return x.NamedProxyIps
 	}
 	return nil
 }
@@ -1168,7 +1178,7 @@ const file_frame_proto_rawDesc = "" +
 	"\n" +
 	"\x06TUNNEL\x10\x05\x12\v\n" +
 	"\aHISTORY\x10\x06\x12\v\n" +
-	"\aEARLIER\x10\a\"\xea\x04\n" +
+	"\aEARLIER\x10\a\"\x92\x05\n" +
 	"\aWelcome\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.bastion.v1.ErrorR\x05error\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12\x18\n" +
@@ -1187,7 +1197,8 @@ const file_frame_proto_rawDesc = "" +
 	"\flive_proxies\x18= \x03(\tR\vliveProxies\x12%\n" +
 	"\x0eformer_proxies\x18> \x03(\tR\rformerProxies\x12'\n" +
 	"\x0fsilent_replicas\x18? \x03(\tR\x0esilentReplicas\x12)\n" +
-	"\x10reached_replicas\x18@ \x03(\tR\x0freachedReplicas\x12\x12\n" +
+	"\x10reached_replicas\x18@ \x03(\tR\x0freachedReplicas\x12&\n" +
+	"\x0fnamed_proxy_ips\x18A \x03(\tR\rnamedProxyIps\x12\x12\n" +
 	"\x04zone\x18F \x01(\tR\x04zone\x12\x1f\n" +
 	"\vproxy_zones\x18G \x03(\tR\n" +
 	"proxyZones\"2\n" +

@@ -227,6 +227,17 @@ func (m *Welcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb2
 	}
+	if len(m.NamedProxyIps) > 0 {
+		for iNdEx := len(m.NamedProxyIps) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.NamedProxyIps[iNdEx])
+			copy(dAtA[i:], m.NamedProxyIps[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.NamedProxyIps[iNdEx])))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0x8a
+		}
+	}
 	if len(m.ReachedReplicas) > 0 {
 		for iNdEx := len(m.ReachedReplicas) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.ReachedReplicas[iNdEx])
@@ -1230,6 +1241,12 @@ func (m *Welcome) SizeVT() (n int) {
 	}
 	if len(m.ReachedReplicas) > 0 {
 		for _, s := range m.ReachedReplicas {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.NamedProxyIps) > 0 {
+		for _, s := range m.NamedProxyIps {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -2428,6 +2445,38 @@ func (m *Welcome) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ReachedReplicas = append(m.ReachedReplicas, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 65:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NamedProxyIps", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NamedProxyIps = append(m.NamedProxyIps, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 70:
 			if wireType != 2 {

@@ -3520,9 +3520,10 @@ type ProxyStatus struct {
 	Addr          string                 `protobuf:"bytes,1,opt,name=addr,proto3" json:"addr,omitempty"`
 	State         string                 `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"` // ready, full, busy, hidden, adrift (it has no master) or draining; clients are sent only to the first
 	Clients       uint32                 `protobuf:"varint,3,opt,name=clients,proto3" json:"clients,omitempty"`
-	Zone          string                 `protobuf:"bytes,70,opt,name=zone,proto3" json:"zone,omitempty"` // empty if it names none
-	Via           string                 `protobuf:"bytes,40,opt,name=via,proto3" json:"via,omitempty"`   // the follower through which it reaches the master, if it cannot do so directly
-	Run           uint64                 `protobuf:"fixed64,49,opt,name=run,proto3" json:"run,omitempty"` // drawn when its process started
+	Zone          string                 `protobuf:"bytes,70,opt,name=zone,proto3" json:"zone,omitempty"`                            // empty if it names none
+	Via           string                 `protobuf:"bytes,40,opt,name=via,proto3" json:"via,omitempty"`                              // the follower through which it reaches the master, if it cannot do so directly
+	Run           uint64                 `protobuf:"fixed64,49,opt,name=run,proto3" json:"run,omitempty"`                            // drawn when its process started
+	ListensAt     string                 `protobuf:"bytes,41,opt,name=listens_at,json=listensAt,proto3" json:"listens_at,omitempty"` // its IP address and port, if addr has a host name
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3597,6 +3598,13 @@ func (x *ProxyStatus) GetRun() uint64 {
 		return x.Run
 	}
 	return 0
+}
+
+func (x *ProxyStatus) GetListensAt() string {
+	if x != nil {
+		return x.ListensAt
+	}
+	return ""
 }
 
 type ReplicaStatus struct {
@@ -4437,14 +4445,16 @@ const file_request_proto_rawDesc = "" +
 	"\x05share\x18\x03 \x01(\x01R\x05share\"M\n" +
 	"\tTolerance\x12\x1b\n" +
 	"\tbad_disks\x18\x01 \x01(\rR\bbadDisks\x12#\n" +
-	"\rsilent_voters\x18\x02 \x01(\rR\fsilentVoters\"\x89\x01\n" +
+	"\rsilent_voters\x18\x02 \x01(\rR\fsilentVoters\"\xa8\x01\n" +
 	"\vProxyStatus\x12\x12\n" +
 	"\x04addr\x18\x01 \x01(\tR\x04addr\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x18\n" +
 	"\aclients\x18\x03 \x01(\rR\aclients\x12\x12\n" +
 	"\x04zone\x18F \x01(\tR\x04zone\x12\x10\n" +
 	"\x03via\x18( \x01(\tR\x03via\x12\x10\n" +
-	"\x03run\x181 \x01(\x06R\x03run\"\x90\x04\n" +
+	"\x03run\x181 \x01(\x06R\x03run\x12\x1d\n" +
+	"\n" +
+	"listens_at\x18) \x01(\tR\tlistensAt\"\x90\x04\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x14\n" +

@@ -43,7 +43,10 @@ class Run:
         names = [f"p{i}" for i in range(int(self.args("proxies", "6")[0]))] + [f"r{i}" for i in range(5)]
         self.servers = {f"10.0.0.1:{i + 1}": name for i, name in enumerate(names)}
         self.hosts = {f"{name}:1": self.addresses(*behind) for name, *behind in lines.get("host", [])}
-        cell = ("0000000000000001@" if "id" in lines else "") + ",".join([*self.addresses(*self.args("given", "p*")), *self.hosts])
+        if "named" in lines:
+            self.hosts = {f"{self.servers[address]}:1": [address] for address in self.addresses("p*")}
+        given = [] if "named" in lines else self.addresses(*self.args("given", "p*"))
+        cell = ("0000000000000001@" if "id" in lines else "") + ",".join([*given, *self.hosts])
         placement = Placement.PINNED if "pinned" in lines else Placement.STICKY if "sticky" in lines else Placement.SPREAD
         book = AddressBook(cell, placement, "".join(self.args("zone")))
         self.connector = Connector(book, self.rand, looks_up=True, lease=seconds(self.args("lease", "0")[0]))
@@ -172,6 +175,10 @@ class Run:
         w.error = {"full": m.Error(Code.OVERLOADED), "forbids": m.Error(Code.PERMISSION)}.get(kind)
         w.replicas = [m.Address(replica) for replica in self.addresses("r*")]
         if "hidden" in self.lines:
+            return w
+        if "named" in self.lines:
+            w.live_proxies = list(self.hosts)
+            w.named_proxy_ips = [proxy for proxy in proxies if proxy not in self.addresses(*self.args("named"))]
             return w
         w.live_proxies, w.addr, w.zone = proxies, address if address in zones else "", zones.get(address, "")
         w.former_proxies = [proxy for proxy in self.addresses("p*") if proxy in lost]

@@ -59,12 +59,12 @@ type Census struct {
 
 // A cell is what its servers have said of it.
 type cell struct {
-	welcome       *pb.Welcome     // the latest from a server with a master, or else the latest
-	lineage       *pb.Welcome     // one with the most ancestors, since a replica on a new disk knows of none
-	leads         map[string]bool // every member that any has listed
-	former        map[string]bool // every proxy that any has known
-	running       map[string]bool // see Census.running; nil until it is needed
-	hasNamedProxy bool            // one of those is known by a host name; set with running
+	welcome  *pb.Welcome     // the latest from a server with a master, or else the latest
+	lineage  *pb.Welcome     // one with the most ancestors, since a replica on a new disk knows of none
+	leads    map[string]bool // every member that any has listed
+	former   map[string]bool // every proxy that any has known
+	running  map[string]bool // see Census.running; nil until it is needed
+	ownAddrs map[string]bool // the IP addresses that those have given as their own; set with running
 }
 
 // NewCensus returns one in which nobody has answered.

@@ -60,7 +60,7 @@ const (
 	restorationWait = 7 * turn / 2
 	// lostServerWait is how long one that the cell has lost has to take either of two connections.
 	lostServerWait = turn / 4
-	// A new caller greets so many of the proxies that its cell says are running, or more if the cell knows some only by name.
+	// A new caller greets so many of the proxies that its cell says are running, or more of those whose names may have been moved.
 	proxySample      = 3
 	namedProxySample = 9
 	// A new caller that has had no answer after headStart greets its other servers at once, if it has at most shortList.

@@ -37,33 +37,36 @@ func (c *Census) mayBeGivenUp(id uint64) bool {
 
 // awaited returns the given servers that must answer, or have their time, before a cell is taken. Those are all that have
 // yet to, except in a fleet of proxies that the cell says are running: a million clients cannot each greet eighty.
-// The sample is larger where the cell knows a proxy only by a name, since that may lead the caller elsewhere.
+// The sample has first, and has more of, those to which a proxy's name leads the caller, if the proxy is not known to listen there.
 func (c *Census) awaited(id uint64) (servers []string) {
 	running := c.running(id)
 	first := int(c.cfg.Offset % uint(len(c.servers)))
-	var sampled int
-	var fleet []string
-	for _, server := range slices.Concat(c.servers[first:], c.servers[:first]) {
+	order := slices.Concat(c.servers[first:], c.servers[:first])
+	for _, server := range slices.Backward(c.preferred) {
+		if i := slices.Index(order, server); i > 0 {
+			order = slices.Insert(slices.Delete(order, i, i+1), 0, server)
+		}
+	}
+	var sampled, sampledInDoubt int
+	var fleet, inDoubt []string
+	for _, server := range order {
 		isOpen := c.answers[server] == 0 && !c.passedOver[server]
-		switch isRunning := running[server]; {
-		case isRunning && isOpen:
+		switch isRunning, isOwn := running[server], c.cells[id].ownAddrs[server]; {
+		case isRunning && isOpen && isOwn:
 			fleet = append(fleet, server)
-		case isRunning:
+		case isRunning && isOpen:
+			inDoubt = append(inDoubt, server)
+		case isRunning && isOwn:
 			sampled++
+		case isRunning:
+			sampledInDoubt++
 		case isOpen:
 			servers = append(servers, server)
 		}
 	}
-	for _, server := range slices.Backward(c.preferred) {
-		if i := slices.Index(fleet, server); i > 0 {
-			fleet = slices.Insert(slices.Delete(fleet, i, i+1), 0, server)
-		}
-	}
-	sample := proxySample
-	if c.cells[id].hasNamedProxy {
-		sample = namedProxySample
-	}
-	return append(servers, fleet[:min(len(fleet), max(sample-sampled, 0))]...) // mutant:restoration-sample
+	inDoubt = inDoubt[:min(len(inDoubt), max(namedProxySample-sampledInDoubt, 0))]
+	sample := proxySample - sampledInDoubt - len(inDoubt)
+	return slices.Concat(servers, inDoubt, fleet[:min(len(fleet), max(sample-sampled, 0))]) // mutant:restoration-sample
 }
 
 // running returns the proxies that a cell says are running.
@@ -71,10 +74,13 @@ func (c *Census) running(id uint64) map[string]bool {
 	known := c.cells[id]
 	if known.running == nil {
 		servers := c.serversAt(known.liveProxies()...)
-		known.hasNamedProxy = slices.ContainsFunc(known.liveProxies(), address.HasName)
 		known.running = make(map[string]bool, len(servers))
 		for _, server := range servers {
 			known.running[server] = true
+		}
+		known.ownAddrs = make(map[string]bool, len(servers))
+		for _, addr := range slices.Concat(known.liveProxies(), known.welcome.NamedProxyIps) {
+			known.ownAddrs[address.Canonical(addr)] = !address.HasName(addr)
 		}
 	}
 	return known.running

@@ -24,6 +24,8 @@ type call struct {
 	dials int
 	// isDeferred says that the server was crowded, and is to be dialled again at since.
 	isDeferred bool
+	// isUnbegun says that it has yet to be dialled. A name waits for its look-up, which may show that it need not be.
+	isUnbegun bool
 }
 
 // callRoll greets and times the servers that a chosen cell awaits. It reports whether there are any left.
@@ -65,11 +67,12 @@ func (d *Dialer) hasHadItsTime(now clock.Instant, server string) bool {
 		if handshake == nil && !d.mayCall() {
 			return false
 		}
-		c = &call{since: now}
+		c = &call{since: now, isUnbegun: handshake == nil}
 		v.roll.calls[server] = c
-		if handshake == nil {
-			d.dialFor(now, server, c)
-		}
+	}
+	if c.isUnbegun && !e.isBeingLookedUp(e.find(server)) {
+		*c = call{since: now}
+		d.dialFor(now, server, c)
 	}
 	if c.isDeferred {
 		isOver := e.isDue(now, e.beganAt.Add(restorationWait))
@@ -82,7 +85,7 @@ func (d *Dialer) hasHadItsTime(now clock.Instant, server string) bool {
 	if handshake != nil {
 		return d.awaitAnswer(now, server, handshake)
 	}
-	if e.attemptAt(server, connecting) == nil {
+	if !c.isUnbegun && e.attemptAt(server, connecting) == nil {
 		return true // it has refused the connection, hung up, or answered for no cell
 	}
 	return d.awaitConnection(now, server, c)

@@ -80,6 +80,9 @@ func (r *run) caller() Caller {
 	for _, host := range r.scenario["host"] {
 		given = append(given, host[0]+":1")
 	}
+	if r.has("named") {
+		given = r.names(given)
+	}
 	c := Caller{Cell: strings.Join(given, ","), Zone: strings.Join(r.args("zone", ""), ""), LooksUp: true}
 	if r.has("no-spare-sockets") {
 		c.MayHaveMore = func(int) bool { return false }
@@ -98,6 +101,16 @@ func (r *run) caller() Caller {
 }
 
 func addrOf(index int) string { return "10.0.0.1:" + strconv.Itoa(index+1) }
+
+// names returns the names of the servers at some addresses.
+func (r *run) names(addrs []string) (names []string) {
+	for i, server := range r.servers {
+		if slices.Contains(addrs, addrOf(i)) {
+			names = append(names, server+":1")
+		}
+	}
+	return names
+}
 
 func (r *run) addrs(patterns ...string) (addrs []string) {
 	for i, server := range r.servers {
@@ -160,8 +173,11 @@ func (r *run) do(a Action) {
 	c := r.conns[a.Attempt]
 	switch a.Verb {
 	case LookUp:
-		i := slices.IndexFunc(r.scenario["host"], func(host []string) bool { return host[0]+":1" == a.Addr })
-		r.after(time.Millisecond, func() { r.dialer.Resolved(r.now, a.Addr, r.addrs(r.scenario["host"][i][1:]...)) })
+		behind := []string{strings.TrimSuffix(a.Addr, ":1")}
+		if i := slices.IndexFunc(r.scenario["host"], func(host []string) bool { return host[0] == behind[0] }); i >= 0 {
+			behind = r.scenario["host"][i][1:]
+		}
+		r.after(time.Millisecond, func() { r.dialer.Resolved(r.now, a.Addr, r.addrs(behind...)) })
 	case Connect:
 		r.connect(a)
 	case Probe:
@@ -275,6 +291,12 @@ func (r *run) welcome(server, kind string) *pb.Welcome {
 		w.Replicas = append(w.Replicas, &pb.Address{Addr: addr})
 	}
 	if r.has("hidden") {
+		return w
+	}
+	if r.has("named") {
+		elsewhere := r.addrs(r.args("named", "")...)
+		w.LiveProxies = r.names(r.addrs("p*"))
+		w.NamedProxyIps = slices.DeleteFunc(r.addrs("p*"), func(addr string) bool { return slices.Contains(elsewhere, addr) })
 		return w
 	}
 	self, zoneOf := slices.Index(r.servers, server), func(int) string { return "" }

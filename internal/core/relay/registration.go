@@ -11,6 +11,7 @@ import (
 // A Registration is how a proxy that stands alone appears in the cell's list of proxies.
 type Registration struct {
 	Addr       string
+	ListensAt  string // its IP address and port, if Addr has a host name
 	Zone       string
 	Hidden     bool // no client is to be sent to it, or away from it
 	MaxClients int
@@ -54,7 +55,7 @@ func (g *registration) takeAnnouncement(now clock.Instant, clients int, hasMaste
 	if g.isEmbedded() || now < g.announceAt && state == g.announced.GetState() {
 		return nil
 	}
-	g.announced = &pb.ProxyStatus{Addr: g.Addr, Zone: g.Zone, State: state, Clients: uint32(clients), Via: via, Run: g.Run}
+	g.announced = &pb.ProxyStatus{Addr: g.Addr, Zone: g.Zone, State: state, Clients: uint32(clients), Via: via, Run: g.Run, ListensAt: g.ListensAt}
 	g.announceAt = now.Add(pb.AnnounceEvery)
 	return g.announced
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// maxRosterBytes is for each of a Welcome's two lists. Both fit in a handshake with room to spare.
+// maxRosterBytes is for each of a Welcome's two lists, and the IP addresses have what those leave. All fit in a handshake with room to spare.
 const maxRosterBytes = 5 << 10
 
 // formerProxies returns the others on the cell's list.
@@ -39,6 +39,15 @@ func (v *cellView) liveProxies() (addrs []string) {
 	return addrs
 }
 
+func (v *cellView) namedProxyIPs() (addrs []string) {
+	for _, p := range v.proxies {
+		if p.ListensAt != "" {
+			addrs = append(addrs, p.ListensAt)
+		}
+	}
+	return addrs
+}
+
 // silentReplicas returns the addresses of the members to which there is no link.
 func (v *cellView) silentReplicas() (addrs []string) {
 	for _, r := range v.replicas {
@@ -63,18 +72,21 @@ func (r *Relay) Identify(w *pb.Welcome, hello *pb.Hello) {
 	w.Ancestors = r.cell.ancestors
 	if hello.WantsAllProxies {
 		w.SilentReplicas = r.cell.silentReplicas()
-		w.LiveProxies = withinRoster(r.cell.liveProxies())
-		w.FormerProxies = withinRoster(r.cell.formerProxies())
+		var liveBytes, formerBytes int
+		w.LiveProxies, liveBytes = within(maxRosterBytes, r.cell.liveProxies())
+		w.FormerProxies, formerBytes = within(maxRosterBytes, r.cell.formerProxies())
+		w.NamedProxyIps, _ = within(2*maxRosterBytes-liveBytes-formerBytes, r.cell.namedProxyIPs())
 	}
 }
 
-func withinRoster(addrs []string) []string {
+// within returns the first addresses that fit in so many bytes, and their size.
+func within(room int, addrs []string) (_ []string, size int) {
 	const overhead = 3 // a field's tag and length
-	size := 0
 	for i, addr := range addrs {
-		if size += overhead + len(addr); size > maxRosterBytes {
-			return addrs[:i]
+		if size+overhead+len(addr) > room {
+			return addrs[:i], size
 		}
+		size += overhead + len(addr)
 	}
-	return addrs
+	return addrs, size
 }

@@ -40,12 +40,14 @@ func parseAdvertised(text string) (string, error) {
 // the machine, it takes the one from which it has reached the cell.
 func (p *Proxy) registration(advertise string, from net.Addr) relay.Registration {
 	l := relay.Registration{Addr: advertise, Zone: p.zone, Hidden: advertise == Hidden, MaxClients: p.gate.MaxClients(), Run: rand.Uint64()}
+	host, port, _ := net.SplitHostPort(p.Addr()) // both are TCP addresses
+	if net.ParseIP(host).IsUnspecified() {
+		host, _, _ = net.SplitHostPort(from.String())
+	}
 	if l.Addr == "" || l.Hidden {
-		host, port, _ := net.SplitHostPort(p.Addr()) // both are TCP addresses
-		if net.ParseIP(host).IsUnspecified() {
-			host, _, _ = net.SplitHostPort(from.String())
-		}
 		l.Addr = net.JoinHostPort(host, port)
+	} else if address.HasName(l.Addr) {
+		l.ListensAt = net.JoinHostPort(host, port)
 	}
 	return l
 }

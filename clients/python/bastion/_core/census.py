@@ -161,15 +161,19 @@ class Census:
         """Return the given servers that must answer, or have their time, before a cell is taken.
 
         Those are all that have yet to, except in a fleet of proxies that the cell says are running, of which it takes a sample.
+        That has first, and has more of, those to which a proxy's name leads the client, if the proxy is not known to listen there.
         """
         running = self.running(cell_id)
         servers = self._servers_at(self._given)
         first = self._offset % len(servers)
         due = [server for server in servers[first:] + servers[:first] if server not in self._answers and server not in self._passed_over]
+        known = self._cells[cell_id]
+        own = {canonical(address) for address in known.live_proxies() + known.welcome.named_proxy_ips if not has_name(address)}
         fleet = [server for server in dict.fromkeys(self._preferred + due) if server in running and server in due]
-        sampled = len(running.intersection(servers)) - len(fleet)
-        sample = NAMED_PROXY_SAMPLE if any(map(has_name, self._cells[cell_id].live_proxies())) else PROXY_SAMPLE
-        return [server for server in due if server not in running] + fleet[: max(sample - sampled, 0)]
+        sampled = running.intersection(servers).difference(fleet)
+        in_doubt = [server for server in fleet if server not in own][: max(NAMED_PROXY_SAMPLE - len(sampled - own), 0)]
+        others = [server for server in fleet if server in own][: max(PROXY_SAMPLE - len(sampled) - len(in_doubt), 0)]
+        return [server for server in due if server not in running] + in_doubt + others
 
     def running(self, cell_id: int) -> set[str]:
         """Return the proxies that a cell says are running."""

@@ -335,6 +335,7 @@ class Welcome:
     former_proxies: list[str] = repeated(62, "string")
     silent_replicas: list[str] = repeated(63, "string")
     reached_replicas: list[str] = repeated(64, "string")
+    named_proxy_ips: list[str] = repeated(65, "string")
     zone: str = scalar(70, "string")
     proxy_zones: list[str] = repeated(71, "string")
     went_back: bool = scalar(90, "bool")

@@ -14,6 +14,7 @@ class _Call:
     since: int
     dials: int = 0
     is_deferred: bool = False  # the server was crowded, and is to be dialled again at since
+    is_unbegun: bool = False  # it has yet to be dialled. A name waits for its look-up, which may show that it need not be.
 
 
 class RollCall:
@@ -52,11 +53,10 @@ class RollCall:
         if queued := e.in_stage(Stage.QUEUED, server):
             e.greet(now, queued[0])
         handshakes = e.in_stage(Stage.GREETING, server)
-        if server not in self._calls:
-            self._calls[server] = _Call(now)
-            if not handshakes:
-                self._dial(now, server)
-        call = self._calls[server]
+        call = self._calls.setdefault(server, _Call(now, is_unbegun=not handshakes))
+        if call.is_unbegun and not e.table.is_being_looked_up(e.table.find(server)):
+            call = self._calls[server] = _Call(now)
+            self._dial(now, server)
         if call.is_deferred:
             if now >= e.began_at + RESTORATION_WAIT or not e.is_due(now, call.since):
                 return e.began_at + RESTORATION_WAIT
@@ -66,7 +66,7 @@ class RollCall:
             greeted_at = handshakes[0].since + handshakes[0].distance()
             ends_at = max(e.began_at + RESTORATION_WAIT, greeted_at + TURN)
             return min(ends_at, greeted_at + MIN_PAUSE + 2 * slowest) if self._census.is_known_hung(self.cell_id, server) else ends_at
-        if not e.in_stage(Stage.CONNECTING, server):
+        if not call.is_unbegun and not e.in_stage(Stage.CONNECTING, server):
             return None
         if call.dials == 1 and e.is_due(now, call.since + STAGGER + min(slowest, STAGGER)):  # TCP would repeat a lost SYN only after a second
             self._dial(now, server)
