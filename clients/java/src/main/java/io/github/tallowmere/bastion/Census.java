@@ -5,6 +5,7 @@ import io.github.tallowmere.bastion.Outcome.Verdict;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,8 @@ final class Census {
   private final long turn;
   private final long deadline;
   private final long began = Clock.SYSTEM.steady();
+  private Greetings greetings;
+  private long staleAt = Clock.NEVER; // when the first answer no longer shows that its server runs
 
   Census(Servers servers, long turn, long deadline) {
     this.servers = servers;
@@ -34,8 +37,8 @@ final class Census {
 
   /** Keeps the client to the cell that has replaced all the others that its addresses could mean, or throws. */
   void chooseCell() throws InterruptedException {
-    var first = Call.greeting(servers).run(deadline, () -> {});
-    var answers = greetOthers(first, null).values().stream().map(answer -> Outcome.of(servers, answer)).filter(answer -> answer.cellId() != null).toList();
+    var first = greetFirst(null, () -> {});
+    var answers = greetOthers(first).values().stream().map(answer -> Outcome.of(servers, answer)).filter(answer -> answer.cellId() != null).toList();
     var cells = cellsAmong(first, answers);
     var chosen = first;
     for (var cell : cells) {
@@ -55,16 +58,48 @@ final class Census {
     answers.forEach(answer -> answer.server().isCleared = true);
     servers.noteRenewer(chosen.server());
     servers.keepTo(chosen.cellId());
+    findRunningServer(() -> {});
+  }
+
+  /** Returns the cell's first answer. The other servers are greeted meanwhile, or a far client would make two handshakes in a row (P10). */
+  Outcome greetFirst(String wanted, Runnable check) throws InterruptedException {
+    greetings = new Greetings(servers, servers.get(Servers.GREETING, wanted));
+    try {
+      if (servers.cellId() == null) { // a later session may be one of a whole fleet's, after an outage
+        servers.awaitNames(Math.min(began + Timing.PATIENCE / 4, deadline));
+        greetings.begin(sample());
+      }
+      var first = Call.greeting(servers).run(deadline, check);
+      if (Clock.SYSTEM.steady() - began > TURN) { // the early answers may be out of date
+        greetings.cancel();
+        greetings = new Greetings(servers, servers.get(Servers.GREETING, wanted));
+      }
+      return first;
+    } catch (InterruptedException | RuntimeException e) {
+      greetings.cancel();
+      throw e;
+    }
+  }
+
+  /** Follows greetOthers. If that took long, the server that answered first may have hung, and an Open would be slow to leave it (P10). */
+  void findRunningServer(Runnable check) throws InterruptedException {
+    if (Clock.SYSTEM.steady() >= staleAt) {
+      var answer = Call.greeting(servers).run(deadline, check);
+      if (servers.cellId().equals(answer.cellId())) {
+        servers.noteRenewer(answer.server());
+      }
+    }
   }
 
   /** Greets the servers beside one that has answered, and returns the exchanges that end in their turn. */
-  Map<Server, Exchange> greetOthers(Outcome first, String wanted) throws InterruptedException {
+  Map<Server, Exchange> greetOthers(Outcome first) throws InterruptedException {
     long answerTime = Clock.SYSTEM.steady() - first.sent().steady();
+    staleAt = Clock.SYSTEM.steady() + Timing.PATIENCE + 2 * answerTime;
     boolean areNamesKnown = servers.awaitNames(Math.min(began + turn, deadline));
     var others = sample();
     others.remove(first.server());
     long turnEnds = Math.max(began + turn, Clock.SYSTEM.steady() + Timing.PATIENCE + 2 * answerTime);
-    var answers = Greetings.ask(servers, others, servers.get(Servers.GREETING, wanted), Math.min(turnEnds, deadline));
+    var answers = greetings.ask(others, Math.min(turnEnds, deadline));
     if ((answers.size() < others.size() || !areNamesKnown) && Clock.SYSTEM.steady() >= deadline) {
       throw new BastionException(Kind.UNAVAILABLE, "an address has yet to say of which cell it is: take it out of the list, or allow more time");
     }
@@ -76,6 +111,7 @@ final class Census {
     for (var address : servers.given()) {
       var own = new ArrayList<>(servers.all().stream().filter(server -> address.known().contains(server.address)).toList());
       Collections.shuffle(own);
+      own.sort(Comparator.comparing(server -> !greetings.hasBegunWith(server)));
       own.forEach(server -> server.isCleared = true);
       own.stream().limit(SAMPLE).filter(server -> !chosen.contains(server)).forEach(chosen::add);
     }

@@ -21,21 +21,51 @@ final class Greetings {
   private final Map<Server, Long> unanswered = new HashMap<>(); // each with the time before which it is not asked again
   private final Map<Server, Exchange> answers = new LinkedHashMap<>();
 
-  private Greetings(Servers servers, Exchange.Request request) {
+  Greetings(Servers servers, Exchange.Request request) {
     this.servers = servers;
     this.request = request;
   }
 
   /** Returns the exchanges that have ended by a time, with a response or without. */
   static Map<Server, Exchange> ask(Servers servers, Collection<Server> whom, Exchange.Request request, long until) throws InterruptedException {
-    var greetings = new Greetings(servers, request);
-    whom.forEach(server -> greetings.unanswered.put(server, 0L));
-    try {
-      greetings.run(until);
-    } finally {
-      greetings.sent.forEach(Exchange::cancel);
+    return new Greetings(servers, request).ask(whom, until);
+  }
+
+  /** Greets some servers now, and leaves their answers for a later ask. */
+  void begin(Collection<Server> whom) {
+    for (var server : whom) {
+      var exchange = new Exchange(server, request, ended::add);
+      if (server.send(Lane.RENEWALS, exchange, List.of(), false)) {
+        sent.add(exchange);
+      }
     }
-    return greetings.answers;
+  }
+
+  boolean hasBegunWith(Server server) {
+    return sent.stream().anyMatch(exchange -> exchange.server == server);
+  }
+
+  /** Is called once. A server that has failed since begin, or has named no cell, is asked again, since an outage may have just ended. */
+  Map<Server, Exchange> ask(Collection<Server> whom, long until) throws InterruptedException {
+    whom.forEach(server -> unanswered.put(server, 0L));
+    try {
+      for (var early = ended.poll(); early != null; early = ended.poll()) {
+        sent.remove(early);
+        String id = early.response() == null ? null : early.response().headers().get(Outcome.CELL_ID);
+        if (id != null && !id.matches("0+") && unanswered.remove(early.server) != null) {
+          answers.put(early.server, early);
+        }
+      }
+      run(until);
+    } finally {
+      cancel();
+    }
+    return answers;
+  }
+
+  void cancel() {
+    sent.forEach(Exchange::cancel);
+    sent.clear();
   }
 
   /** Returns a server's response, or null if it gives none by a time. */

@@ -62,12 +62,13 @@ final class Lookout {
   /** Waits for the cell to answer, and greets every server, before a session that is not the first. It throws if the cell has been restored. */
   void callRoll(Runnable check) throws InterruptedException {
     var census = new Census(servers, Census.TURN, Clock.NEVER);
-    var first = Call.greeting(servers).run(Clock.NEVER, check);
-    var answers = census.greetOthers(first, servers.cellId());
+    var first = census.greetFirst(servers.cellId(), check);
+    var answers = census.greetOthers(first);
     first.server().isCleared = true;
     judge(answers);
     lookSoon();
     checkNotReplaced();
+    census.findRunningServer(check);
   }
 
   /** Runs until the cell is found to have been restored, or the thread is interrupted. */

@@ -105,6 +105,36 @@ final class CensusChecks {
     }
   }
 
+  void testServerThatHangsDuringTheCensusIsNotTheFirstAskedForASession() throws Exception {
+    try (var hung = new ServerSocket(0, 50, InetAddress.getLoopbackAddress()); var early = new Relay(old); var other = new Relay(old)) {
+      var servers = new Servers(id + "@" + early.address() + "," + other.address() + ",127.0.0.1:" + hung.getLocalPort(), null, new Trust(null));
+      servers.network.start();
+      var first = servers.all().stream().filter(server -> server.address.getPort() == early.port()).findFirst().orElseThrow();
+      servers.noteRenewer(first);
+      var census = Threads.start(() -> {
+        new Census(servers, 2 * Census.TURN, Clock.after(LONG)).chooseCell();
+        return servers.renewer;
+      });
+      eventually(() -> servers.all().stream().anyMatch(server -> server.servedAt != Long.MIN_VALUE));
+      early.stalls = true;
+      equal(census.get().address.getPort(), other.port());
+    }
+  }
+
+  void testOtherServersAreGreetedBeforeTheFirstAnswer() throws Exception {
+    try (var one = new Relay(old); var other = new Relay(old)) {
+      var servers = new Servers(id + "@" + one.address() + "," + other.address(), null, new Trust(null));
+      servers.network.start();
+      new Census(servers, Census.TURN, Clock.after(LONG)).greetFirst(null, () -> {
+        try {
+          eventually(() -> one.accepted.get() > 0 && other.accepted.get() > 0); // this runs before the first greeting's first attempt
+        } catch (Exception e) {
+          throw new AssertionError(e);
+        }
+      });
+    }
+  }
+
   void testHungAddressHasItsWholeTurnAndNoMore() throws Exception {
     try (var hung = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
       String cell = id + "@" + old + ",127.0.0.1:" + hung.getLocalPort();
