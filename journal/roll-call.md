@@ -11,7 +11,7 @@ See [the bug](bugs/caller-takes-the-old-cell-beside-its-restoration.md).
 | The cell says which *machines* it hears, and not which names | Still its word. An IP address can be moved as a name can. |
 | Greet every server in the list | Eighty handshakes for each of a region's million logins, where there was one. Not built. |
 | A cheap question in the clear, at a port that speaks TLS | Still eighty connections, and 0.8's servers would not answer it. Not built. |
-| **Greet every server, but only three of the proxies that the cell says are running** | Chosen. Nine, if the cell knows any of them by a name. A site's addresses are usually moved together, and then any sample finds it. |
+| **Greet every server, but only three of the proxies that the cell says are running** | Chosen. At first it was nine if the cell knew any by a name: see [the storm](#a-storm-of-logins). A site's addresses are usually moved together, and then any sample finds it. |
 
 ## How long to wait
 
@@ -46,10 +46,33 @@ In the scenarios of `internal/core/dial/testdata`, which are simulated:
 | beside a dark machine that the cell has lost | 0.04 s | 0.27 s |
 | beside a frozen proxy that the cell has found so | 1.04 s | 0.04 s |
 | beside a dark or frozen server that the cell does not list, or has yet to miss | 0 to 2.1 s | 3.5 s |
-| whose servers each take 2 s to answer | 2.1 s | 3.5 s |
-| with a round trip of 1.1 s | 3.4 s | 5.2 s |
+| whose servers each take 2 s to answer | 2.1 s | 2.3 s |
+| with a round trip of 1.1 s | 3.4 s | 3.4 s; it was [5.2 s](bugs/far-callers-roll-call-doubles-its-login.md) |
 
-A firewall that drops a caller's packets to some of its addresses costs it 3.5 s at each login. A session that reconnects greets nobody more. The client's own work for a login among eighty proxies rose from about 0.15 to 0.3 ms (`BenchmarkLogin`, on a crowded machine). The cost to a whole fleet's start in TLS has not been measured.
+A firewall that drops a caller's packets to some of its addresses costs it 3.5 s at each login. A session that reconnects greets nobody more. The client's own work for a login among eighty proxies rose from about 0.15 to 0.3 ms (`BenchmarkLogin`, on a crowded machine).
+
+## A storm of logins
+
+An independent test opened 2,000 sessions at once in TLS, through twelve proxies. The clients were one process, on the same four cores as the servers, of a crowded machine. Two runs of each:
+
+| the client | last login, by IP address | servers' CPU | last login, by name | servers' CPU | connections for each login, by name |
+|---|---|---|---|---|---|
+| 0.8 | 1.9, 2.2 s | 4.2 s | 2.4, 2.5 s | 4.7, 4.9 s | 1.5 |
+| nine of a named fleet | 4.6, 5.0 s | 8.9, 9.3 s | 14.2, 20.0 s | 24, 31 s | 10 |
+| now | 4.6, 4.8 s | 8.4, 9.2 s | 4.9, 6.2 s | 9.2, 10.4 s | 3.2 |
+
+| option | verdict |
+|---|---|
+| Greet three of any fleet of over nine | As cheap, but one moved name of twelve would be found a quarter of the time, and not three quarters. Not built. |
+| Share greetings among a process's clients | It would win this test, and do nothing for a fleet of one client to a process. Not built. |
+| **A named proxy says where it listens** | Chosen. A name that leads the caller there is as good as an IP address. One that leads elsewhere is greeted first, so one moved name of forty is now always found. |
+
+A name is not dialled while it is being looked up, or a starved caller would greet nine before it knew better. Behind NAT, and with servers of 0.8, it is still nine. So it is for names with both families of addresses.
+A login still costs the servers twice what it did. That is the two further handshakes, which resume but still exchange keys, and it was kept for the sake of the sample.
+
+**Existing sessions** lost nothing. Two hundred of them, with leases of 3 s, each wrote once a second through the storm by name. None left the safe state in eight runs, two of which had the client that greeted nine.
+Under another principal than the storm's, their slowest write took 18 to 39 ms. Under the storm's own, a write (which its ACL refused) waited for about as long as the storm lasted: 1.8 s with 0.8's client, 5.0 and 5.7 s now, and 16 s with nine.
+The likely cause is that a principal's calls share one queue at the master. That was not confirmed.
 
 ## Wrong steps
 

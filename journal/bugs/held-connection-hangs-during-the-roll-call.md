@@ -7,5 +7,6 @@
   At first it closed that connection, and so lost a server that ran but took no new ones: two of Python's tests showed it.
   To refuse every old answer was simpler, but it adds a handshake *after* the wait, which a caller 0.4 s away cannot afford.
 - **Tests.** The scenario "a server that hangs while a new client waits for another is not used", and the three after it.
+- **In Java** the same took 5.7 s. After a long census it now asks who still answers before it opens a session, and takes 4.0 s at most (`testServerThatHangsDuringTheCensusIsNotTheFirstAskedForASession`).
 - **Cost.** Three or four connections with no handshake, in a login that waits 3.5 s anyway. A caller whose own dialer cannot half close a connection repeats its handshake.
   A server that hangs in the last 0.1 s, or behind a relay that answers probes itself, is still used, as one is that hangs just after any login.
