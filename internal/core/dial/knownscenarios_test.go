@@ -91,3 +91,11 @@ func TestKnownIssueSearchIsSlowToFindAServerThatReturnsAmongManyHungOnes(t *test
 		return nil
 	})
 }
+
+// The tunnel takes connections at once, so the caller cannot tell it from a crowded fleet. One handshake takes 1.8 s.
+func TestKnownIssueFarCallerOfAFleetBehindATunnelMakesTwoHandshakesInARow(t *testing.T) {
+	expectToFail(t, `proxies 80
+		when new
+		fault * well greet=1.8
+		served 2.1`)
+}
