@@ -1,10 +1,12 @@
 package relay
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/budget"
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/test/knownbug"
@@ -48,6 +50,38 @@ func TestKnownIssueHurriedNeighbourCapsAFleetInAnIdleCell(t *testing.T) {
 	knownbug.Expect(t, func() error {
 		if sent < 500 {
 			return fmt.Errorf("%d writes a second were sent", 10*sent)
+		}
+		return nil
+	})
+}
+
+// isWriteRefusedBesideWaits has a principal ask for more waits than its share of a proxy holds, and then write.
+func isWriteRefusedBesideWaits(masterKeepsUp bool) bool {
+	const clients, each, user = 1700, 100, 5000
+	w := &recorder{refused: map[ClientID]int{}}
+	w.Relay = NewWithin(w, budget.Proxy(512<<20))
+	w.announce("r1", 1)
+	for c := range ClientID(clients) {
+		w.Connect(c, nil, 100+uint64(c))
+		for id := range uint64(each) {
+			w.ask(c, awaitOf(1+id))
+		}
+		if masterKeepsUp {
+			w.drain()
+		}
+	}
+	w.Connect(user, nil, 99)
+	w.ask(user, writeOf(1, make([]byte, 1000)))
+	return w.refused[user] > 0
+}
+
+func TestKnownIssueUnsentWaitsForLocksKeepTheirPrincipalsCallsOut(t *testing.T) {
+	if isWriteRefusedBesideWaits(true) {
+		t.Fatal("a write was refused beside waits that had been sent")
+	}
+	knownbug.Expect(t, func() error {
+		if isWriteRefusedBesideWaits(false) {
+			return errors.New("a write was refused, and no wait gave way to it")
 		}
 		return nil
 	})
