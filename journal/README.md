@@ -181,6 +181,7 @@ A page is marked **superseded** where a later one replaced its design. Pages nam
 | [review-of-the-reviews](runs/review-of-the-reviews.md) | on the fixes that four of those reviews made |
 | [review-of-later-fixes](runs/review-of-later-fixes.md) | on the fixes that four more made |
 | [recorded-check-11bb407](runs/recorded-check-11bb407.md) | the promises, checked on forty seeds and with more requests and faults: no wrong answer, and four long waits |
+| [testing-the-first-fixes-of-0.9](runs/testing-the-first-fixes-of-0.9.md) | the worst bugs of release 0.8: what was fixed, what ten independent tests found, what is still broken, and the costs |
 | [testing-clients-again](runs/testing-clients-again.md) | a second independent testing of the clients and connectors, at `c540377c` |
 | [testing-replicas](runs/testing-replicas.md), [testing-clients](runs/testing-clients.md), [testing-operators-tools](runs/testing-operators-tools.md) | independent testing of the real programs at `11bb407`; what became of each find is in [bugs/](bugs) |
 | [testing-gateway-and-python-fixes](runs/testing-gateway-and-python-fixes.md) | an attempt to break the fixes to HTTP, the Python client and the runbook, at `f14897e6` |

@@ -47,6 +47,8 @@ The first figure of each row after the change is from before the last adjustment
 | the others' p99 beside it, ms | 38; 23 | **42; 45; 39** |
 
 So the aim that a bystander keeps what it kept is met for a hurried one's writes, and **not for the waits of an unhurried one**.
+An independent test found more: a quiet bystander's slowest write went from 11–18 ms to 115–252 ms, in one run each. It also judged three tests to be less strict than they were, since their bystander now has to be hurried:
+`TestLittleOfAFloodIsSentAheadOfAnotherPrincipal`, `TestLargeChangesArePacedOnceRefusedOrBesideAnotherPrincipal` and `TestSessionThatFillsItsWindowPausesOnlyIfOthersWrite`. Their old forms state the rule that capped a fleet, and fail now.
 
 ### What we got wrong, or did not build
 

@@ -13,6 +13,6 @@ To compare after every refusal would be simpler. But a copy that is merely behin
 Our first rule compared once the source had fewer nodes *or* bytes than the refused state. The next independent test deleted a few small files from a source that was twice the quota, and the last whole copy was spoiled.
 The runner now reads its quota. A third test showed that a stalled runner compared all the same once the feed had moved on, and that in a full cell one more node than the copy had kept it stalled for good.
 So a source that passes the quota is never compared, and in a full cell nodes and bytes are weighed together against the copy's (`TestMirrorKeepsItsWholeCopyWhileTheSourceCannotFit`, `TestSourceFitsInAFullCellIfItWeighsNoMoreThanTheCopy`).
-A runner cannot read a cell's room. So if it is the cell that is full, and the feed moves on, it still compares, and the copy is `copying` until there is room.
+A runner cannot read a cell's room. So if it is the cell that is full, and the feed moves on, it still compares, and the copy is `copying` until there is room. Conversely, a fourth test found it stalled with 400 KB to spare, once the source weighed a byte more than the copy. To end both, the cell must say how much room it has.
 
 **Cost.** One small read a second by each runner. While the destination is full, each try also reads the source's tree. A mistyped `--from` is now a warning for each try, and not an exit.

@@ -2,6 +2,7 @@ package history_test
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -100,6 +101,31 @@ func TestKnownIssueARevertShowsTheNameOfAFileThatItSkips(t *testing.T) {
 	knownbug.Expect(t, func() error {
 		if tree.Unreadable > 0 {
 			return errors.New("bob finds a file that was made while its directory was closed")
+		}
+		return nil
+	})
+}
+
+func TestKnownIssueARevertOfManyListsWidensOneBeforeItClosesAnother(t *testing.T) {
+	c := startCell(t, 1, replica.Config{})
+	teams := func(members string) {
+		for i := range 100 {
+			c.do(write(fmt.Sprint("/acl/team", i), members))
+		}
+	}
+	teams("a")
+	then := c.do(write("/acl/auditors", "bob"), write("/acl/witnesses", "informant"))
+	c.do(write("/acl/auditors", "carol"), readers("/acl/witnesses", "auditors"))
+	teams("a\nb")
+	plan, err := c.root.PlanRevert(c.ctx, "/acl", then)
+	is(t, err, nil)
+	last := map[string]int{}
+	for i, step := range plan.Steps {
+		last[step.Path] = i
+	}
+	knownbug.Expect(t, func() error {
+		if plan.Transactions() > 1 && last["/acl/auditors"] < last["/acl/witnesses"] {
+			return errors.New("bob is an auditor again while auditors may still read the witnesses")
 		}
 		return nil
 	})
