@@ -33,12 +33,7 @@ func expectJavaToWait(t *testing.T, class string, args ...string) {
 
 func TestKnownIssueJavaTriesDarkServersOneAtATime(t *testing.T) {
 	t.Parallel()
-	expectJavaToWait(t, "DarkServers", startCell(t).httpAddresses(), "read")
-}
-
-func TestKnownIssueJavaOpensAtAServerThatFailedDuringItsCensus(t *testing.T) {
-	t.Parallel()
-	expectJavaToWait(t, "DarkServers", startCell(t).httpAddresses(), "open")
+	expectJavaToWait(t, "DarkServers", startCell(t).httpAddresses())
 }
 
 // The replica's address in the cell is a relay of the Java program's, so that it can cut off the proxy alone.

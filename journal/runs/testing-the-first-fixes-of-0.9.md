@@ -10,9 +10,10 @@ Everything ran on one crowded machine of 32 cores. Nothing was run on many machi
 - **Two cells or masters.** A new caller uses an old cell while its restoration is silent, or is missed by the sample (110, 111). A client that knows only a proxy goes on in the old cell (130).
   An image of a sole voter that 0.8 grew is a second master, under 0.8's program or while it is under a week old (114, 131).
 - **Lost data.** A cell of one loses a damaged block's nodes (113). ext4 without a journal is not noticed beneath an overlay (129). The history can lose events (121 to 124), and `revert` can skip a file or bring back an item (116, 132).
-- **A power cut.** No session of this release's clients was lost in the script, but 5,784 of 16,000 of 0.8's were. From 7 to 22% of clients still make two handshakes.
+- **A power cut.** No session of this release's clients was lost in the script, but 5,784 of 16,000 of 0.8's were. From 7 to 22% more handshakes are made than there are clients.
 - **Flow control** is not yet one design. A hurried neighbour still caps a fleet (119), and many waits for locks still hold up their principal's calls.
 - **A proxy of 0.7 is not refused** in an upgrade, since its greeting is the same as 0.8's (118).
+- A purge beside 0.8 erases the history and fails with `ErrInvalid`, though other such errors mean that nothing was done.
 - A full disk still refuses overwrites. ZooKeeper's clients are still disconnected by a quota or a frozen cacher (68, 69). Most of the bugs of limits, and the lesser ones, were not begun.
 
 ## Fixed
@@ -65,6 +66,7 @@ Ten tests made over 50 finds. Three tested release 0.8 as it stood, and made 15.
 ## Tests that changed
 
 Independent checks found these as strict as before: the restore's, the history's transcript, the mirror's, the upgrade's, and the date of a master that is cut off.
+Torture of Java had up to 32 violations until its bridge was changed. An independent check kept the old bridge, recorded the closes that it sent, and had none.
 Three tests of flow control are [narrower](../one-flow-control.md). The bounds of the dialer's scenarios were loosened, and then restored by a fix.
 `TestSavesDoNotWaitForARewriteThatFreesNothing` is unchanged, but no longer notices if the check for a stuck rewrite is removed.
 With the tests of 0.7's replicas went the only ones of `roll --without`, and of a rebuild that leaves the version's label alone.

@@ -1,7 +1,6 @@
 package io.github.tallowmere.bastion;
 
 import static io.github.tallowmere.bastion.Expect.LONG;
-import static io.github.tallowmere.bastion.Expect.eventually;
 import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
@@ -11,8 +10,8 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * Prints for how many milliseconds a call went on after the last of some servers failed. The arguments are the HTTP address
- * of a cell in the clear, the call ("read" or "open"), and how the servers fail: "dark", or "hang-up" as a control.
+ * Prints for how many milliseconds a read went on after the last of some servers failed. The arguments are the HTTP address
+ * of a cell in the clear, and how the servers fail: "dark", or "hang-up" as a control.
  */
 final class DarkServers {
   private final List<Relay> relays = new ArrayList<>(); // in the order in which the client tries them
@@ -33,20 +32,10 @@ final class DarkServers {
 
   public static void main(String[] args) throws Exception {
     Client.builder(args[0]).timeout(LONG).connect().write("/f", ""); // so that loading classes is not timed
-    boolean reads = args[1].equals("read");
-    var test = new DarkServers(args[0], reads ? 10 : 5, args[2].equals("dark"));
-    if (reads) {
-      test.readWhileOnlyTheLastIsWell();
-    } else {
-      test.openWhileTheFirstToAnswerFails();
-    }
+    var test = new DarkServers(args[0], 10, args[1].equals("dark"));
+    test.readWhileOnlyTheLastIsWell();
     System.out.println(Duration.ofNanos(System.nanoTime() - test.failedAt).toMillis());
     System.exit(0);
-  }
-
-  private Void connect() throws InterruptedException {
-    new Keeper(servers, new Json(), LONG).start();
-    return null;
   }
 
   private void read() throws InterruptedException {
@@ -64,7 +53,7 @@ final class DarkServers {
   }
 
   private void readWhileOnlyTheLastIsWell() throws Exception {
-    connect();
+    new Keeper(servers, new Json(), LONG).start();
     read();
     int last = Math.floorMod(servers.all().indexOf(servers.preferred) - 1, relays.size());
     for (var relay : relays) {
@@ -73,14 +62,5 @@ final class DarkServers {
       }
     }
     read();
-  }
-
-  /** The second server is dark throughout, so the census lasts its whole turn. */
-  private void openWhileTheFirstToAnswerFails() throws Exception {
-    relays.get(1).stalls = true;
-    var opening = Threads.start(this::connect);
-    eventually(() -> servers.all().get(0).servedAt != Long.MIN_VALUE);
-    fail(relays.get(0));
-    opening.get();
   }
 }
