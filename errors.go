@@ -51,6 +51,17 @@ var (
 	ErrUnknownOutcome error = session.ErrUnknownOutcome
 )
 
+// ErrIncomplete means that a Purge or a Revert has taken effect in part, and is to be repeated. The error also wraps
+// the one that stopped it, which then speaks only of the last step.
+var ErrIncomplete = errors.New("only part of it was done")
+
+// incomplete returns an error with the same text that is ErrIncomplete too.
+func incomplete(err error) error { return incompleteError{err} }
+
+type incompleteError struct{ error }
+
+func (e incompleteError) Unwrap() []error { return []error{ErrIncomplete, e.error} }
+
 // The state of a session, or of a lock, forbids the call.
 var (
 	ErrJeopardy error = session.ErrJeopardy

@@ -230,14 +230,19 @@ func (c *Client) callHistory(ctx context.Context, q *pb.HistoryQuery, follows bo
 //
 // It returns once every replica that answers has erased them, and those are a majority of the voters. Any other does so
 // when it returns, and gives nothing meanwhile. A feed that comes to them fails with ErrMissed.
-// Only administrators may call it. If a replica may still run release 0.8, whose feeds would give them, it erases them and fails with ErrInvalid.
+// Only administrators may call it. If a replica may still run release 0.8, whose feeds would give them, it erases them from the history,
+// and fails with ErrIncomplete. Any failure after which something may have been erased, that one too, is ErrUnknownOutcome.
 func (c *Client) Purge(ctx context.Context, path string) (revision uint64, err error) {
 	page, err := c.askHistory(ctx, &pb.HistoryQuery{Path: path, Purge: rand.Uint64() | 1})
-	if errors.Is(err, ErrUnavailable) {
-		err = fmt.Errorf("%w: %w", ErrUnknownOutcome, err)
+	switch {
+	case err == nil && page.GetIsPurgedFromFeeds():
+		return page.Through.GetRevision(), nil
+	case err == nil:
+		return 0, incomplete(pb.PartialPurge("the replica that answered runs"))
+	case errors.Is(err, ErrUnknownOutcome): // a replica's PartialPurge
+		return 0, incomplete(err)
+	case errors.Is(err, ErrInvalid), errors.Is(err, ErrTooLarge), errors.Is(err, ErrPermission):
+		return 0, err
 	}
-	if err == nil && !page.GetIsPurgedFromFeeds() {
-		return 0, pb.PartialPurge("the replica that answered runs")
-	}
-	return page.GetThrough().GetRevision(), err
+	return 0, fmt.Errorf("%w: %w", ErrUnknownOutcome, err) // the session takes it for a read, and so does not say that
 }

@@ -92,7 +92,7 @@ func (c *Client) readForRevert(ctx context.Context, path string, opts []TreeOpti
 
 // Revert carries out a plan as new writes, and returns the last one's revision, or 0 if there was nothing to do. It fails with
 // ErrConflict if the files have changed since the plan was made, and with ErrPermission, before any change, if the caller lacks a right
-// that it needs. If it fails after the first of several transactions, those that were made stay made, and a new plan has the rest.
+// that it needs. If it fails after the first of several transactions, those that were made stay made, the error is ErrIncomplete too, and a new plan has the rest.
 // Once the first is made, it waits out an overload until the context ends. It takes WithProgress.
 func (c *Client) Revert(ctx context.Context, plan *Revert, opts ...TreeOption) (revision uint64, err error) {
 	if plan.refusal != nil { // mutant:H3-rights
@@ -120,7 +120,7 @@ func (c *Client) Revert(ctx context.Context, plan *Revert, opts ...TreeOption) (
 	// A lone transaction stands unless it is known to have missed something. It may have taken away the caller's right to look.
 	err = c.checkResult(ctx, plan, expected, revision, opts)
 	if errors.Is(err, ErrConflict) || err != nil && len(plan.transactions) > 1 { // mutant:H3-result
-		return 0, fmt.Errorf("the revert's writes were all made, the last at revision %d, but it may have left something out, so repeat it: %w", revision, err)
+		return 0, incomplete(fmt.Errorf("the revert's writes were all made, the last at revision %d, but it may have left something out, so repeat it: %w", revision, err))
 	}
 	return revision, nil
 }
@@ -215,7 +215,7 @@ func explainRevert(err error, made, all int) error {
 		err = fmt.Errorf("the files have changed since the revert was planned: %w", err)
 	}
 	if made > 0 {
-		return fmt.Errorf("%w; %d of its %d transactions were made, so repeat it for the rest", err, made, all)
+		return incomplete(fmt.Errorf("%w; %d of its %d transactions were made, so repeat it for the rest", err, made, all))
 	}
 	return err
 }

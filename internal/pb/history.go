@@ -86,7 +86,8 @@ func (q *HistoryQuery) Covers(path string) bool {
 }
 
 // PartialPurge is the error of a purge that has not reached the feeds of some replica. It takes the start of a sentence that ends with a release.
+// Its code is the only one by which every release's clients understand that something may have changed.
 func PartialPurge(replicaRuns string) *Error {
-	return Errorf(Code_INVALID, "the old contents are erased from the history, but %s release 0.8, whose feeds would still give them; "+
+	return Errorf(Code_UNKNOWN_OUTCOME, "the old contents are erased from the history, but %s release 0.8, whose feeds would still give them; "+
 		"upgrade every replica, and purge again", replicaRuns)
 }

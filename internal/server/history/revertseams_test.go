@@ -146,6 +146,7 @@ func TestARevertFailsAndOpensNothingIfAnotherActsBetweenItsTransactions(t *testi
 			}
 		}))
 		is(t, err, bastion.ErrConflict)
+		is(t, err, bastion.ErrIncomplete)
 		if tree, _ := stranger.ReadTree(c.ctx, "/d"); tree.Len() > 1 {
 			t.Fatalf("a stranger reads %d files", tree.Len()-1)
 		}
