@@ -34,6 +34,7 @@ type Revert struct {
 	imported map[string]uint64 // the instances of the sequential files that another cell has named
 
 	widenedLists map[string]bool // the paths of the lists that are to gain members
+	widenings    map[int]bool    // the places of the transactions in which they do
 }
 
 // A RevertStep is what a Revert does to one path.
@@ -103,6 +104,11 @@ func (c *Client) Revert(ctx context.Context, plan *Revert, opts ...TreeOption) (
 	}
 	expected := maps.Clone(plan.seen)
 	for i, unguarded := range plan.transactions {
+		if i > 0 && plan.widenings[i] { // mutant:H3-look-again
+			if err := c.checkOpensNothing(ctx, plan, expected, opts); err != nil {
+				return 0, explainRevert(err, i, len(plan.transactions))
+			}
+		}
 		ops := expected.guard(plan.root, unguarded)
 		revision, err = c.commitWithinQuota(ctx, ops)
 		for i > 0 && waitOutOverload(ctx, err) {
@@ -135,7 +141,7 @@ func (c *Client) checkUnchanged(ctx context.Context, plan *Revert, opts []TreeOp
 	if !maps.Equal(plan.generationsIn(tree), plan.seen) { // mutant:H3-meanwhile
 		return changed
 	}
-	if plan.wouldOpenNewFile(tree) {
+	if plan.wouldOpenNewFile(tree, plan.seen) {
 		return changed
 	}
 	for e, err := range c.eventsAfter(ctx, plan.Path, true, plan.seenAt) { // a ZooKeeper ACL has no generation

@@ -4,6 +4,7 @@ package bastion
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -104,12 +105,25 @@ func withoutGains(then, now string) string {
 	return kept.String()
 }
 
-// wouldOpenNewFile reports whether a tree has a file that is newer than the plan, and is read by a list that is to gain members.
-func (r *Revert) wouldOpenNewFile(tree Tree) bool {
-	for _, f := range tree.All() {
-		if max(f.Generation, f.ACLGeneration) > r.seenAt && r.widenedLists[listPath(f.ACL.Read)] {
+// wouldOpenNewFile reports whether a tree has a file that another has changed since the plan, and that is read by a list which is to gain members.
+func (r *Revert) wouldOpenNewFile(tree Tree, expected generations) bool {
+	for path, f := range tree.All() {
+		isAnothers := max(f.Generation, f.ACLGeneration) > r.seenAt && expected[path] != nodeGenerations{f.Generation, f.ACLGeneration}
+		if isAnothers && r.widenedLists[listPath(f.ACL.Read)] {
 			return true
 		}
 	}
 	return false
+}
+
+// checkOpensNothing looks again, just before lists gain members, for files that others have put under them.
+func (c *Client) checkOpensNothing(ctx context.Context, plan *Revert, expected generations, opts []TreeOption) error {
+	tree, err := c.ReadTree(ctx, plan.Path, append(slices.Clone(opts), WithoutContents())...)
+	switch {
+	case errors.Is(err, ErrPermission): // the caller is among those members
+		return nil
+	case err == nil && plan.wouldOpenNewFile(tree, expected):
+		return pb.Errorf(pb.Code_CONFLICT, "a list that is to gain members guards a newer file")
+	}
+	return err
 }

@@ -11,7 +11,8 @@ import (
 
 // A revertGoal says what is to be at each path of a subtree.
 type revertGoal struct {
-	root  string // the revert's path, or the highest directory above that which must be made
+	path  string // the revert's
+	root  string // that, or the highest directory above it which must be made
 	now   Tree
 	paths []string         // of then and of now, in order
 	then  map[string]*File // the nodes that are to be there
@@ -32,7 +33,7 @@ func newRevertGoal(ctx context.Context, c *Client, p *past, now Tree, progress f
 		return nil, err
 	}
 	g := &revertGoal{
-		root: p.query.Path, now: now, then: then, progress: progress,
+		path: p.query.Path, root: p.query.Path, now: now, then: then, progress: progress,
 		stays: map[string]bool{}, unchanged: map[string]bool{}, imported: map[string]uint64{}, widenedLists: map[string]bool{},
 	}
 	g.origins = newOrigins(c, now.Revision, g.reportProgress)

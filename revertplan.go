@@ -3,11 +3,13 @@ package bastion
 // The order of a revert's steps sees to three things, wherever it stops and whatever others do meanwhile.
 //
 //   - Nobody may read anything that was closed to them both then and now. A file gets its contents and its ACL in one transaction. A new
-//     node inherits an ACL only under a guard of its directory. Lists of principals lose members first, and gain them last.
+//     node inherits an ACL only under a guard of its directory. Lists of principals lose members first, and gain them last,
+//     once every node, and every other list, has its old readers.
 //   - The caller keeps the rights that the rest needs. A directory whose old ACL would shut it out gets that after its files.
 //   - What makes room in a quota comes before what takes room.
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -27,18 +29,22 @@ type revertPlanner struct {
 
 	// guardsInPlace has each new node test its own directory. That takes no step, but needs cell version 9, and a lone transaction.
 	guardsInPlace bool
+	isAtomic      bool // the plan is of use only if it is one transaction
 
-	plan         *Revert
-	acls         map[string]ACL // of those directories, while their nodes are made
-	needs        []neededRight
-	bytes, lists int // in the last transaction
+	plan  *Revert
+	acls  map[string]ACL // of those directories, while their nodes are made, and of lists that wait for members
+	needs []neededRight
+	load  load // of the last transaction
 }
+
+// A load is what some operations take of a transaction's limits.
+type load struct{ ops, bytes, lists, lines int }
 
 // A neededRight is one that a step takes.
 type neededRight struct{ list, verb, path string }
 
 func planRevert(ctx context.Context, c *Client, goal *revertGoal) (*Revert, error) {
-	p := &revertPlanner{revertGoal: goal, rights: newRevertRights(ctx, c, goal)}
+	p := &revertPlanner{revertGoal: goal, rights: newRevertRights(ctx, c, goal), isAtomic: true}
 	if goal.then[goal.root] != nil && p.isNew(goal.root) {
 		p.rights.outerACL, p.outerChecks = c.aclAbove(ctx, goal.root)
 	}
@@ -54,7 +60,7 @@ func planRevert(ctx context.Context, c *Client, goal *revertGoal) (*Revert, erro
 		return p.plan, p.rights.err
 	}
 	lists, err := p.readChangedLists(ctx, c)
-	if err == nil && len(lists) > 0 {
+	if p.isAtomic = false; err == nil && len(lists)+len(p.widenedLists) > 0 {
 		err = p.planSteps(lists)
 	}
 	if err != nil {
@@ -140,7 +146,7 @@ func hasSameContents(a, b *File) bool { return a.Checksum == b.Checksum && a.Siz
 
 // planSteps begins afresh. It narrows the given lists first.
 func (p *revertPlanner) planSteps(lists []changedList) error {
-	p.plan = &Revert{root: p.root, Steps: slices.Clone(p.skips)}
+	p.plan = &Revert{root: p.root, Steps: slices.Clone(p.skips), widenings: map[int]bool{}}
 	p.acls, p.needs = map[string]ACL{}, nil
 	for _, l := range lists {
 		if kept, dropsAny := pb.NarrowList(l.now, l.then); dropsAny { // mutant:H3-lists
@@ -151,10 +157,12 @@ func (p *revertPlanner) planSteps(lists []changedList) error {
 	if err := p.planDeletions(); err != nil {
 		return err
 	}
-	var shrinking, others, inListDir []string
+	var shrinking, others, inListDir, widened []string
 	for _, path := range p.paths {
 		switch then := p.then[path]; {
 		case then == nil:
+		case p.widenedLists[path]:
+			widened = append(widened, path)
 		case name.IsWithin(path, ListDir):
 			inListDir = append(inListDir, path)
 		case !p.isNew(path) && then.Size < p.now.find(path).Size: // mutant:H3-room
@@ -163,10 +171,33 @@ func (p *revertPlanner) planSteps(lists []changedList) error {
 			others = append(others, path)
 		}
 	}
-	for _, paths := range [][]string{shrinking, others, inListDir} {
+	for _, paths := range [][]string{shrinking, others} {
 		p.restoreAll(paths)
+		p.finishDirectories(paths)
 	}
+	p.restoreAll(inListDir)
+	p.widenAll(widened)
+	p.finishDirectories(inListDir)
 	return nil
+}
+
+// widenAll restores the lists that gain members. One whose present readers are among them first gets its old readers alone.
+func (p *revertPlanner) widenAll(lists []string) {
+	for _, path := range lists {
+		if p.isAtomic || p.isNew(path) {
+			continue
+		}
+		present := p.now.find(path).ACL
+		if old := p.then[path].ACL.Read; old != present.Read && p.widenedLists[listPath(present.Read)] { // mutant:H3-guarded-list
+			p.acls[path] = ACL{Read: old, Write: present.Write, Change: present.Change}
+			step, op := p.setACL(path, present, p.acls[path])
+			p.add([]RevertStep{step}, op)
+		}
+	}
+	for _, path := range lists {
+		p.restoreAll([]string{path})
+		p.plan.widenings[len(p.plan.transactions)-1] = true
+	}
 }
 
 func (p *revertPlanner) planDeletions() error {
@@ -194,11 +225,19 @@ func (p *revertPlanner) restoreAll(paths []string) {
 		} else {
 			p.update(path)
 		}
+		if dir, _ := name.Split(path); path != p.root && name.IsWithin(p.path, path) { // a repeat would not look above its path
+			p.finishDirectories([]string{dir})
+		}
 	}
+}
+
+// finishDirectories gives their old ACLs to those among some paths that have had to wait for them.
+func (p *revertPlanner) finishDirectories(paths []string) {
 	for _, path := range slices.Backward(paths) {
 		if acl, ok := p.acls[path]; ok && acl != p.then[path].ACL {
 			step, op := p.setACL(path, acl, p.then[path].ACL)
 			p.add([]RevertStep{step}, op)
+			delete(p.acls, path)
 		}
 	}
 }
@@ -228,6 +267,9 @@ func (p *revertPlanner) update(path string) {
 	now, then := p.now.find(path), p.then[path]
 	var steps []RevertStep
 	var ops []Op
+	if first, ok := p.acls[path]; ok {
+		now.ACL = first
+	}
 	acl := p.firstACL(path, now.ACL)
 	if acl != now.ACL {
 		step, op := p.setACL(path, now.ACL, acl)
@@ -295,7 +337,7 @@ func (p *revertPlanner) guardDirectory(dir string, create Op) []Op {
 func (p *revertPlanner) setACL(path string, from, to ACL) (RevertStep, Op) {
 	p.need(from.Change, "change the ACL of", path)
 	detail := fmt.Sprintf("read '%s', write '%s', change '%s'", to.Read, to.Write, to.Change)
-	if to != p.then[path].ACL {
+	if to != p.then[path].ACL && p.then[path].Dir {
 		detail += ", until its files are back"
 	}
 	return RevertStep{RecordSetACL, path, detail}, OpSetACL(path, to)
@@ -310,22 +352,17 @@ func (p *revertPlanner) need(list, verb, path string) {
 // add puts the operations on one path in the last transaction, or in another if they do not fit.
 func (p *revertPlanner) add(steps []RevertStep, ops ...Op) {
 	p.plan.Steps = append(p.plan.Steps, steps...)
-	lists := 0
-	if name.IsWithin(steps[0].Path, ListDir) {
-		lists = 1
-	}
 	added := ops
 	if first := ops[0].op; first.Kind == pb.Op_CHECK && name.IsWithin(first.Path, p.root) && touches(p.last(), first.Path) {
 		added = ops[1:] // the directory is guarded already
 	}
-	if !p.fits(added) || p.lists+lists > pb.MaxListWrites {
+	if !p.fits(added) {
 		p.plan.transactions = append(p.plan.transactions, nil)
-		p.bytes, p.lists = 0, 0
+		p.load = load{}
 		added = ops
 	}
 	p.plan.transactions[len(p.plan.transactions)-1] = append(p.last(), added...)
-	p.bytes += bytesOf(added)
-	p.lists += lists
+	p.load = p.load.with(added)
 }
 
 // last returns nil if there is no transaction yet.
@@ -338,15 +375,24 @@ func (p *revertPlanner) last() []Op {
 
 func (p *revertPlanner) fits(ops []Op) bool {
 	const requestOverhead = 64
-	return len(p.plan.transactions) > 0 && len(p.last())+len(ops) <= pb.MaxOps && p.bytes+bytesOf(ops) <= pb.MaxRequest-requestOverhead
+	l := p.load.with(ops)
+	return len(p.plan.transactions) > 0 && l.ops <= pb.MaxOps && l.bytes <= pb.MaxRequest-requestOverhead &&
+		l.lists <= pb.MaxListWrites && l.lines <= pb.MaxListLines
 }
 
-func bytesOf(ops []Op) (bytes int) {
+func (l load) with(ops []Op) load {
 	const opOverhead, guardBytes = 4, 2 * 10
 	for _, op := range ops {
-		bytes += op.op.SizeVT() + opOverhead + guardBytes
+		l.ops++
+		l.bytes += op.op.SizeVT() + opOverhead + guardBytes
+		if name.IsWithin(op.op.Path, ListDir) && slices.Contains([]pb.Op_Kind{pb.Op_WRITE, pb.Op_CREATE, pb.Op_DELETE}, op.op.Kind) {
+			l.lists++
+			for range bytes.Lines(op.op.Contents) {
+				l.lines++
+			}
+		}
 	}
-	return bytes
+	return l
 }
 
 // guardTheRest has a lone transaction check the nodes that it leaves as they are, if there is room for that.

@@ -22,8 +22,11 @@ const ZooKeeperDetail = "a ZooKeeper node"
 // ZooKeeperACLDetail is that of a SET_ACL which changes a node's ZooKeeper ACL.
 const ZooKeeperACLDetail = "its ZooKeeper ACL"
 
-// MaxListWrites is how many ACL lists one Txn may write or delete.
-const MaxListWrites = 16
+// MaxListWrites is how many ACL lists one Txn may write or delete, and MaxListLines how many lines it may write to them.
+const (
+	MaxListWrites = 16
+	MaxListLines  = 1 << 14
+)
 
 // placeBits is how many bits of an event's number give its place in its log entry.
 const placeBits = 24

@@ -42,7 +42,7 @@ const (
 	maxCreated = 1024
 	// maxListWrites and maxListLines bound the lists that one change writes or deletes, and the lines that it writes to them.
 	maxListWrites = pb.MaxListWrites
-	maxListLines  = 1 << 14
+	maxListLines  = pb.MaxListLines
 )
 
 // Work estimates what it would take to apply a command now, beyond what a small

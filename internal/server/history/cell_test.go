@@ -10,6 +10,7 @@ import (
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/server/replica"
 	"github.com/tallowmere/bastion/internal/test/testcell"
+	"github.com/tallowmere/bastion/internal/version"
 )
 
 // A cell is real replicas in this process, with an administrator's session.
@@ -23,9 +24,14 @@ type cell struct {
 // startCell keeps no saved contents in memory, so that old ones must be read from the store.
 func startCell(t *testing.T, replicas int, cfg replica.Config) *cell {
 	t.Helper()
+	return startCellAt(t, version.Cell.Newest, replicas, cfg)
+}
+
+func startCellAt(t *testing.T, cellVersion uint32, replicas int, cfg replica.Config) *cell {
+	t.Helper()
 	t.Parallel()
 	cfg.ContentsBytes = 1
-	started, err := testcell.Start(replicas, cfg)
+	started, err := testcell.StartAt(cellVersion, replicas, cfg)
 	is(t, err, nil)
 	t.Cleanup(func() { is(t, started.Close(), nil) })
 	ctx, cancel := context.WithTimeout(context.Background(), 2*testcell.Timeout)

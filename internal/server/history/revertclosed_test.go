@@ -1,14 +1,17 @@
 package history_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/tallowmere/bastion"
+	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/server/replica"
 	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
@@ -106,27 +109,92 @@ func TestKnownIssueARevertShowsTheNameOfAFileThatItSkips(t *testing.T) {
 	})
 }
 
-func TestKnownIssueARevertOfManyListsWidensOneBeforeItClosesAnother(t *testing.T) {
+func TestARevertOfManyListsOpensNoListOnTheWay(t *testing.T) {
+	// The witnesses' list keeps its members, loses one, or gains one. The auditors' has lost bob, or has gone.
+	for _, witnesses := range []string{"informant", "informant\nspy", "# none"} {
+		for _, dropBob := range []bastion.Op{write("/acl/auditors", "carol"), deleting("/acl/auditors")} {
+			t.Run("", func(t *testing.T) {
+				c := startCell(t, 1, replica.Config{})
+				bob := c.as("bob")
+				teams := func(members string) {
+					for i := range 2 * pb.MaxListWrites {
+						c.do(write(fmt.Sprint("/acl/team", i), members))
+					}
+				}
+				teams("a\nb")
+				then := c.do(write("/acl/auditors", "bob"), write("/acl/witnesses", "informant"))
+				want := c.model()
+				c.do(dropBob, write("/acl/witnesses", witnesses), readers("/acl/witnesses", "auditors"))
+				teams("a")
+				_, err := c.root.Revert(c.ctx, c.plan("/acl", then), bastion.WithProgress(func(int) {
+					_, err := bob.Fetch(c.ctx, "/acl/witnesses")
+					is(t, err, bastion.ErrPermission)
+				}))
+				if is(t, err, nil); !maps.Equal(c.model(), want) {
+					t.Error("it is not as it was")
+				}
+			})
+		}
+	}
+}
+
+func TestARevertOfLongListsKeepsToTheLinesOfATransaction(t *testing.T) {
 	c := startCell(t, 1, replica.Config{})
-	teams := func(members string) {
-		for i := range 100 {
-			c.do(write(fmt.Sprint("/acl/team", i), members))
-		}
+	long := strings.Repeat("a\n", pb.MaxListLines)
+	c.do(write("/acl/a", long))
+	then := c.do(write("/acl/b", long))
+	want := c.model()
+	c.do(deleting("/acl/a"), write("/acl/b", ""))
+	if c.revert("/acl", then); !maps.Equal(c.model(), want) {
+		t.Error("it is not as it was")
 	}
-	teams("a")
-	then := c.do(write("/acl/auditors", "bob"), write("/acl/witnesses", "informant"))
-	c.do(write("/acl/auditors", "carol"), readers("/acl/witnesses", "auditors"))
-	teams("a\nb")
-	plan, err := c.root.PlanRevert(c.ctx, "/acl", then)
-	is(t, err, nil)
-	last := map[string]int{}
-	for i, step := range plan.Steps {
-		last[step.Path] = i
+}
+
+func TestARevertOpensNoFileThatIsMadeWhileItWrites(t *testing.T) {
+	c := startCell(t, 1, replica.Config{})
+	bob := c.as("bob")
+	c.do(write("/acl/team", "alice\nbob"), bastion.OpMkdir("/team"), readers("/team", "team"))
+	then := c.each("/d", writing("good"))
+	for _, opts := range [][]bastion.WriteOption{nil, {bastion.Ephemeral()}} {
+		c.do(write("/acl/team", "alice"))
+		c.each("/d", writing("bad"))
+		var once sync.Once
+		_, err := c.root.Revert(c.ctx, c.plan("/", then), bastion.WithProgress(func(int) {
+			if f, _ := c.root.Fetch(c.ctx, "/d/f000"); f.Data == "good" {
+				once.Do(func() { c.do(bastion.OpCreate("/team/key", []byte("new"), opts...)) })
+			}
+		}))
+		is(t, err, bastion.ErrConflict)
+		_, err = bob.Fetch(c.ctx, "/team/key")
+		is(t, err, bastion.ErrPermission)
+		c.do(deleting("/team/key"))
 	}
-	knownbug.Expect(t, func() error {
-		if plan.Transactions() > 1 && last["/acl/auditors"] < last["/acl/witnesses"] {
-			return errors.New("bob is an auditor again while auditors may still read the witnesses")
+}
+
+func TestARevertThatStopsHasLeftNoParentWithWiderWriters(t *testing.T) {
+	c := startCell(t, 1, replica.Config{})
+	alice := c.as("alice")
+	team := bastion.ACL{Read: "team", Write: "team", Change: "team"}
+	c.do(write("/acl/team", "alice"), bastion.OpSetACL("/", team), bastion.OpMkdir("/hr"))
+	c.each("/hr/plans", writing("v"))
+	then := c.do(bastion.OpSetACL("/hr", bastion.ACL{Read: "team"}))
+	want := c.model()
+	c.each("/hr/plans", deleting)
+	c.do(deleting("/hr/plans"), deleting("/hr"))
+	revert := func(ctx context.Context, progress func(int)) error {
+		plan, err := alice.PlanRevert(c.ctx, "/hr/plans", then)
+		is(t, err, nil)
+		_, err = alice.Revert(ctx, plan, bastion.WithProgress(progress))
+		return err
+	}
+	ctx, stop := context.WithCancel(c.ctx)
+	defer stop()
+	is(t, revert(ctx, func(int) {
+		if _, isMade := c.model()["/hr"]; isMade {
+			stop()
 		}
-		return nil
-	})
+	}), bastion.ErrIncomplete)
+	if is(t, revert(c.ctx, func(int) {}), nil); !maps.Equal(c.model(), want) {
+		t.Errorf("it is not as it was: /hr has %v", c.model()["/hr"])
+	}
 }

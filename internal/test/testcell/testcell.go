@@ -15,7 +15,9 @@ import (
 
 	"github.com/tallowmere/bastion"
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/server/replica"
+	"github.com/tallowmere/bastion/internal/version"
 )
 
 // Timeout is how long a test waits for what should happen at once.
@@ -30,7 +32,10 @@ type Cell struct {
 }
 
 // Start founds and starts a cell of n replicas. Each begins from base.
-func Start(n int, base replica.Config) (c *Cell, err error) {
+func Start(n int, base replica.Config) (*Cell, error) { return StartAt(version.Cell.Newest, n, base) }
+
+// StartAt is Start for a cell of some version, which then rises as base.RaiseAfter allows.
+func StartAt(cellVersion uint32, n int, base replica.Config) (c *Cell, err error) {
 	c = &Cell{Replicas: make([]*replica.Replica, n)}
 	if c.ports, err = ReservePorts(); err != nil {
 		return nil, err
@@ -46,11 +51,25 @@ func Start(n int, base replica.Config) (c *Cell, err error) {
 	for i, m := range base.Members {
 		base.Name, base.Dir = m.Name, filepath.Join(c.dir, m.Name)
 		c.Configs = append(c.Configs, base)
-		if err := errors.Join(replica.Found(base), c.Restart(i)); err != nil {
+		if err := errors.Join(found(base, cellVersion), c.Restart(i)); err != nil {
 			return nil, errors.Join(err, c.Close())
 		}
 	}
 	return c, nil
+}
+
+func found(cfg replica.Config, cellVersion uint32) error {
+	if cellVersion == version.Cell.Newest {
+		return replica.Found(cfg)
+	}
+	st := state.New()
+	st.BeginAtLeastAt(cellVersion)
+	return replica.FoundWith(cfg, cellVersion, func(add func(state.Record) error) (err error) {
+		for r := range st.TakeChanges().Records() {
+			err = errors.Join(err, add(r))
+		}
+		return err
+	})
 }
 
 // Restart starts the i'th replica, which must not be running.
