@@ -58,7 +58,7 @@ An independent test found more: a quiet bystander's slowest write went from 11â€
 
 ## Step 2: credit at completion
 
-**This was tried, and is not in the product.** [The patch](credit-at-completion.patch) applies to `a29fe1c7`. A batch that joins over 256 changes on their way through the log earns its credit when the last entry that then exists is applied.
+**This was tried, and is not in the product.** A batch that joins over 256 changes on their way through the log earns its credit when the last entry that then exists is applied.
 A change that is parked is in no entry, and holds none. Twice the quickest recent commit is not reported as a wait, lest a slow disk close the window. A proxy of 0.8 sees only later credit, so no field is needed.
 
 | the same load, two or three runs each | credit at intake | at completion |

@@ -1,12 +1,19 @@
 package master
 
-// The master withholds proxies' credit while work waits for the log. Their windows then close (relay/window.go),
-// so the backlog stands at the proxies, where it takes turns and can be refused.
+// A batch of calls earns its proxy credit once it has been through the log, and the credit says how long that took.
+// The proxies' windows follow that (relay/window.go), so a backlog stands there, where it takes turns and can be refused.
+// A change that is parked, for a cacher or by the scheduler, is in no entry, and so holds no credit.
+//
+// Credit that is very late would look like a stalled master, so a slow log is not waited for. All credit is withheld
+// instead, once too much has yet to be proposed.
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/master/link"
 	"github.com/tallowmere/bastion/internal/core/share"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -17,8 +24,79 @@ const (
 	callsBacklog = 4
 )
 
+const (
+	// No more than fewLogged changes are no queue, so credit does not wait for them.
+	fewLogged = 64
+	// maxCreditDelay is the longest that credit waits for an entry. It is less than a proxy's stalledAfter.
+	maxCreditDelay = 4 * pb.QueueTarget
+	// The quickest commit is remembered for at least commitMemory, and at most twice as long.
+	commitMemory = 2 * time.Second
+)
+
+// An owedCredit is for one batch of calls.
+type owedCredit struct {
+	to        *link.Link
+	arrivedAt clock.Instant
+
+	// It is due when so many entries have been applied, or else at that time.
+	applied uint64
+	dueAt   clock.Instant
+}
+
+// oweCredit follows the last call of a batch.
+func (b *batcher) oweCredit(now clock.Instant, to *link.Link, arrivedAt clock.Instant) {
+	if b.changeCount() <= fewLogged {
+		to.NoteTaken(arrivedAt)
+		return
+	}
+	g := &b.credit
+	entries := uint64(len(b.proposed) + len(b.unproposed))
+	g.owed = append(g.owed, owedCredit{to, arrivedAt, g.applied + entries, now.Add(maxCreditDelay)})
+}
+
+// noteApplied takes an entry, and the time since it was proposed.
+func (g *creditGate) noteApplied(now clock.Instant, took time.Duration) {
+	g.applied++
+	g.commits.note(now, took)
+}
+
+// payDue passes on the credit that has waited enough. With no queue a change would still
+// wait for part of one commit and all of the next, so that time is not reported as a wait.
+func (g *creditGate) payDue(now clock.Instant) {
+	unavoidable := 2 * g.commits.least()
+	paid := 0
+	for _, c := range g.owed {
+		if c.applied > g.applied && now < c.dueAt {
+			break
+		}
+		c.to.NoteTaken(c.arrivedAt.Add(unavoidable))
+		paid++
+	}
+	g.owed = slices.Delete(g.owed, 0, paid)
+}
+
+// A recentMinimum is the least of some times, in this period of commitMemory and the one before.
+type recentMinimum struct {
+	current, last time.Duration // zero if there was none
+	until         clock.Instant
+}
+
+func (r *recentMinimum) note(now clock.Instant, d time.Duration) {
+	d = max(d, 1)
+	if now >= r.until {
+		*r = recentMinimum{current: d, last: cmp.Or(r.current, d), until: now.Add(commitMemory)}
+	}
+	r.current = min(r.current, d)
+}
+
+func (r *recentMinimum) least() time.Duration { return min(r.current, r.last) }
+
 // A creditGate decides when proxies get credit.
 type creditGate struct {
+	owed    []owedCredit // oldest first
+	applied uint64       // entries
+	commits recentMinimum
+
 	reads, calls backlogClock
 	roomAt       clock.Instant // when there was last room for calls
 	isFull       bool          // there has been none since

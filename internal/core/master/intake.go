@@ -102,7 +102,7 @@ func (in *intake) passOn(c linkCall) {
 // takeCall takes what an intake has passed on.
 func (m *Master) takeCall(c passedCall) {
 	if c.Call == nil {
-		c.from.NoteTaken(c.arrivedAt)
+		m.batcher.oweCredit(m.now, c.from, c.arrivedAt)
 		return
 	}
 	if c.isAdmitted {
