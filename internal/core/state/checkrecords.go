@@ -16,13 +16,7 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
-// interestPasses is how often the interest log is read. Each pass holds the interests of only its share of the sessions.
-const interestPasses = 16
-
-var (
-	errPastInterests = errors.New("the scan has passed the interest log")
-	errPastUnread    = errors.New("the scan has passed the unread files")
-)
+var errPastUnread = errors.New("the scan has passed the unread files")
 
 // A Scan visits saved records in key order, and stops at the first error, which it returns. Each call visits the same.
 type Scan func(visit func(key, value []byte) error) error
@@ -31,8 +25,8 @@ type Scan func(visit func(key, value []byte) error) error
 func CheckRecords(scan Scan) (sum uint64, err error) {
 	c := recordChecker{rest: New(), accounts: newAccountTable(nil, nil), locksInNodes: map[uint64]uint64{}, unread: map[string]bool{}}
 	err = scan(func(key, value []byte) error { return inRecord(asString(key), c.add(asString(key), value)) })
-	for pass := 0; pass < interestPasses && c.hasPages && err == nil; pass++ {
-		err = c.addInterests(scan, pass)
+	if err == nil && c.hasPages {
+		sum, err = sumInterests(scan, c.tokens)
 	}
 	if err == nil && len(c.unread) > 0 {
 		err = c.addUnread(scan)
@@ -40,7 +34,7 @@ func CheckRecords(scan Scan) (sum uint64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	sum = c.rest.Sum() + c.sum
+	sum += c.rest.Sum() + c.sum
 	return sum, c.rest.verifyLoaded(sum, !c.hasNodes && len(c.tokens) == 0)
 }
 
@@ -54,6 +48,8 @@ type recordChecker struct {
 	locksInNodes map[uint64]uint64 // their generations, by a hash of the path
 
 	unread map[string]bool // the keys of the nodes whose contents are
+
+	node pb.NodeRecord // its memory is used again
 
 	hasNodes, hasPages bool
 }
@@ -134,11 +130,11 @@ func (c *recordChecker) addSession(rest string, value []byte) error {
 }
 
 func (c *recordChecker) addNode(path string, value []byte) error {
-	var r pb.NodeRecord
-	if err := decode(&r, value); err != nil {
+	r := &c.node
+	if err := decodeNodeAgain(r, value); err != nil {
 		return err
 	}
-	n := nodeOf(&r, &c.accounts)
+	n := nodeOf(r, &c.accounts)
 	if n.hasAlteredContents() {
 		return errAlteredContents
 	}
@@ -189,68 +185,4 @@ func (c *recordChecker) addClaim(position uint64, r *pb.ClaimRecord) error {
 		return nil
 	}
 	return c.checkSession(r.Token)
-}
-
-func (c *recordChecker) addInterests(scan Scan, pass int) error {
-	tokens := c.tokens[len(c.tokens)*pass/interestPasses : len(c.tokens)*(pass+1)/interestPasses]
-	replay := interestReplay{numbers: make(map[uint64]map[uint64]uint64, len(tokens))}
-	for _, token := range tokens {
-		replay.numbers[token] = map[uint64]uint64{}
-	}
-	if len(tokens) > 0 {
-		replay.first, replay.last = tokens[0], tokens[len(tokens)-1]
-	}
-	if err := scan(replay.addRecord); err != nil && !errors.Is(err, errPastInterests) {
-		return err
-	}
-	for token, numbers := range replay.numbers {
-		for nameHash, number := range numbers {
-			c.sum += interestSum(token, nameHash, number)
-		}
-	}
-	return nil
-}
-
-// An interestReplay follows the interest log for some sessions, as reduceEvents does.
-type interestReplay struct {
-	nameHashes  []uint64                     // of all the names that the log has had, in order
-	numbers     map[uint64]map[uint64]uint64 // by token and the name's hash
-	first, last uint64                       // of those tokens, which spares most events a search
-}
-
-func (r *interestReplay) addRecord(key, value []byte) error {
-	if key[0] > kindInterest {
-		return errPastInterests
-	}
-	if !isPageKey(asString(key)) {
-		return nil
-	}
-	var page pb.InterestLogPage
-	err := decode(&page, value)
-	if err == nil && !readPage(&page, r.addEvent) {
-		err = errPage
-	}
-	return inRecord(asString(key), err)
-}
-
-func (r *interestReplay) addEvent(e loggedEvent) {
-	if e.name != "" {
-		r.nameHashes = append(r.nameHashes, xxhash.Sum64String(e.name))
-		e.namesBack = 1
-	}
-	if e.token < r.first || e.token > r.last {
-		return
-	}
-	numbers, names := r.numbers[e.token], uint64(len(r.nameHashes))
-	switch {
-	case numbers == nil:
-	case e.namesBack > names: // the name's page is missing, which the sum shows
-	case e.namesBack == 0:
-		clear(numbers)
-	case e.number == 0:
-		delete(numbers, r.nameHashes[names-e.namesBack])
-	default:
-		nameHash := r.nameHashes[names-e.namesBack]
-		numbers[nameHash] = max(numbers[nameHash], e.number)
-	}
 }

@@ -3,6 +3,7 @@ package state
 import (
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 	"testing"
@@ -70,5 +71,41 @@ func TestRebuildNeedsLittleMemory(t *testing.T) {
 	})
 	if err != nil || sum != c.Sum() {
 		t.Errorf("the sum %x was checked as %x: %v", c.Sum(), sum, err)
+	}
+}
+
+// BenchmarkCheckOfInterests has sessions that each add eleven, one at a time, as a region's do.
+func BenchmarkCheckOfInterests(b *testing.B) {
+	const sessions, each, names = 100_000, 11, 300_000
+	s, dice := New(), rand.New(rand.NewPCG(1, 2))
+	opens := &pb.Batch{Version: s.VersionToPropose()}
+	for i := range uint64(sessions) {
+		opens.Commands = append(opens.Commands, &pb.Command{Open: &pb.Open{Nonce: i, Principal: principals[0]}})
+	}
+	opened := slices.Clone(s.Apply(0, opens))
+	for part := range slices.Chunk(opened, 1000) {
+		for number := range uint64(each) {
+			batch := &pb.Batch{}
+			for _, out := range part {
+				name := fmt.Sprint("/addresses/", dice.IntN(names))
+				batch.AddedInterests = append(batch.AddedInterests, &pb.Interest{Session: out.Opened.Token, Name: name, Number: 1 + number})
+			}
+			s.Apply(0, batch)
+		}
+	}
+	records := s.TakeChanges().List()
+	b.ReportAllocs()
+	for b.Loop() {
+		sum, err := CheckRecords(func(visit func(key, value []byte) error) (err error) {
+			for i := 0; i < len(records) && err == nil; i++ {
+				if !records[i].Delete {
+					err = visit(records[i].Key, records[i].Value)
+				}
+			}
+			return err
+		})
+		if err != nil || sum != s.Sum() {
+			b.Fatalf("the sum %x was checked as %x: %v", s.Sum(), sum, err)
+		}
 	}
 }

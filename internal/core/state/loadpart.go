@@ -111,13 +111,18 @@ func (p *LoadPart) addPage(key string, value []byte) error {
 	return err
 }
 
-func (p *LoadPart) addNode(path string, value []byte) error {
-	r := &p.record
+// decodeNodeAgain uses the memory of the record's last contents and ACL.
+func decodeNodeAgain(r *pb.NodeRecord, value []byte) error {
 	if r.Acl != nil {
 		*r.Acl = pb.ACL{}
 	}
 	*r = pb.NodeRecord{Contents: r.Contents[:0], Acl: r.Acl}
-	if err := decode(r, value); err != nil {
+	return decode(r, value)
+}
+
+func (p *LoadPart) addNode(path string, value []byte) error {
+	r := &p.record
+	if err := decodeNodeAgain(r, value); err != nil {
 		return err
 	}
 	_, isList := listName(path)

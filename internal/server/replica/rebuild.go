@@ -111,7 +111,7 @@ func (d *disk) writeNewStore(old *storage.Store, st *state.State, at storage.Pos
 	sum := st.Sum()
 	debug.FreeOSMemory()
 	return old.Rebuild(at, st.Export, func(view *storage.View) error {
-		written, err := checkRecords(context.Background(), view)
+		written, err := checkRecords(context.Background(), view.Scan)
 		if err == nil && written != sum {
 			return fmt.Errorf("in the new store %w", state.ErrWrongSum)
 		}

@@ -26,8 +26,10 @@ const (
 	// least. It adds up to a quarter, so that the replicas do not all check at once.
 	minCheckRest    = time.Minute
 	checkRestFactor = 100
-	// checkPause follows each read of 256 KiB. At full speed a check would queue ahead of the log's syncs.
+	// checkPause follows each read of 256 KiB, and each checkStep of adding up records. At full speed
+	// a check would queue ahead of the log's syncs, and take a whole core for seconds.
 	checkPause = 8 * time.Millisecond
+	checkStep  = checkPause / 2
 )
 
 // keepCheckingStore stops the replica if it finds the store damaged, or the log or a label of a sole voter.
@@ -82,7 +84,7 @@ func (r *Replica) checkStore(pause func()) error {
 	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
 	defer r.streams.add(&canceller{cancel})()
-	return r.disk.checkSum(ctx)
+	return r.disk.checkSum(ctx, pause)
 }
 
 // checkSoleStore adds to the cause of a sole voter's stop any damage that its store has. Every goroutine of the replica must have ended.
@@ -100,7 +102,7 @@ func (r *Replica) checkSoleStore(cause error) error {
 func (d *disk) checkStoreAtStop() error {
 	err := d.store.CheckFilesAtOnce()
 	if err == nil {
-		err = d.checkSum(context.Background())
+		err = d.checkSum(context.Background(), func() {})
 	}
 	if errors.Is(err, storage.ErrDamaged) || d.store.Err() == nil {
 		return err
@@ -109,7 +111,7 @@ func (d *disk) checkStoreAtStop() error {
 }
 
 func checkAllRecords(view *storage.View) error {
-	_, err := checkRecords(context.Background(), view)
+	_, err := checkRecords(context.Background(), view.Scan)
 	return err
 }
 
@@ -126,20 +128,38 @@ func (r *Replica) keepChecking(what string, check func() error) error {
 	}
 }
 
-func (d *disk) checkSum(ctx context.Context) error {
+func (d *disk) checkSum(ctx context.Context, pause func()) error {
 	view, err := d.store.View()
 	if err != nil {
 		return err
 	}
 	defer view.Close()
-	_, err = checkRecords(ctx, view)
+	_, err = checkRecords(ctx, pacedScan(view.Scan, pause))
 	return err
 }
 
-// checkRecords returns the sum of the state that a view of this replica's store holds, if that is sound.
-func checkRecords(ctx context.Context, view *storage.View) (sum uint64, err error) {
+// pacedScan calls pause after each checkStep.
+func pacedScan(scan state.Scan, pause func()) state.Scan {
+	const recordBytes, bytesBetweenLooks = 256, 64 << 10 // to read the clock for each record would take a tenth of the time
+	bytes, began := 0, clock.Now()
+	return func(visit func(key, value []byte) error) error {
+		return scan(func(key, value []byte) error {
+			if bytes += recordBytes + len(value); bytes >= bytesBetweenLooks {
+				bytes = 0
+				if clock.Now().Sub(began) >= checkStep {
+					pause()
+					began = clock.Now()
+				}
+			}
+			return visit(key, value)
+		})
+	}
+}
+
+// checkRecords returns the sum of the state that a scan of this replica's store gives, if that is sound.
+func checkRecords(ctx context.Context, records state.Scan) (sum uint64, err error) {
 	scan := func(visit func(key, value []byte) error) error {
-		return view.Scan(func(key, value []byte) error { return cmp.Or(ctx.Err(), visit(key, value)) })
+		return records(func(key, value []byte) error { return cmp.Or(ctx.Err(), visit(key, value)) })
 	}
 	sum, err = state.CheckRecords(scan) // mutant:S5-sender
 	return sum, ownDamage(err)
@@ -183,7 +203,7 @@ func refuseCorruptSnapshot(conn io.ReadWriter) {
 
 // checkRefusedSnapshot says whose fault it is that the receiver found a snapshot corrupt.
 func (r *Replica) checkRefusedSnapshot(sent *storage.View) error {
-	if _, err := checkRecords(r.ctx, sent); err != nil {
+	if _, err := checkRecords(r.ctx, sent.Scan); err != nil {
 		return err
 	}
 	return fmt.Errorf("%w, but this replica's store is sound; look at its memory", errSnapshotCorrupt)
