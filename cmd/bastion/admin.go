@@ -182,7 +182,7 @@ func oneMember(cmd *cobra.Command, arg string) (replica.Member, error) {
 // is true, and is for when the refusal asks for it. See journal/old-disks.md.
 func imagesDestroyedFlag(cmd *cobra.Command, value *bool) {
 	cmd.Flags().BoolVar(value, "images-destroyed", false,
-		"give your word that no disk or image which a refusal has named can ever be started, even one made while this command runs; if one is, acknowledged writes may be lost")
+		"give your word that no disk or image which a refusal has named can ever be started; if one is, acknowledged writes may be lost")
 }
 
 func (g *globals) vouch() *cobra.Command {

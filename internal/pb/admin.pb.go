@@ -34,6 +34,7 @@ type AdminRequest struct {
 	Remove          string        `protobuf:"bytes,3,opt,name=remove,proto3" json:"remove,omitempty"`
 	RemoveTogether  []string      `protobuf:"bytes,8,rep,name=remove_together,json=removeTogether,proto3" json:"remove_together,omitempty"`      // two members, in one entry
 	ImagesDestroyed bool          `protobuf:"varint,10,opt,name=images_destroyed,json=imagesDestroyed,proto3" json:"images_destroyed,omitempty"` // with add or a removal: the operator's word that no old image of a disk can be started
+	WordGivenAt     uint64        `protobuf:"varint,11,opt,name=word_given_at,json=wordGivenAt,proto3" json:"word_given_at,omitempty"`           // with add and images_destroyed: the index in the command's first reply; zero in its first request
 	Locate          bool          `protobuf:"varint,4,opt,name=locate,proto3" json:"locate,omitempty"`                                           // asks how far the log has been applied, under the lease
 	Evict           uint64        `protobuf:"varint,7,opt,name=evict,proto3" json:"evict,omitempty"`                                             // a session's public id; answered once no master will renew it
 	RetireProxy     string        `protobuf:"bytes,60,opt,name=retire_proxy,json=retireProxy,proto3" json:"retire_proxy,omitempty"`              // an address; answered once the cell's list lacks it
@@ -129,6 +130,13 @@ func (x *AdminRequest) GetImagesDestroyed() bool {
 		return x.ImagesDestroyed
 	}
 	return false
+}
+
+func (x *AdminRequest) GetWordGivenAt() uint64 {
+	if x != nil {
+		return x.WordGivenAt
+	}
+	return 0
 }
 
 func (x *AdminRequest) GetLocate() bool {
@@ -366,7 +374,7 @@ var File_admin_proto protoreflect.FileDescriptor
 const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"\vadmin.proto\x12\n" +
-	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\xc4\x05\n" +
+	"bastion.v1\x1a\vframe.proto\x1a\rrequest.proto\"\xe8\x05\n" +
 	"\fAdminRequest\x12 \n" +
 	"\thand_over\x18\x01 \x01(\tH\x00R\bhandOver\x88\x01\x01\x12%\n" +
 	"\x03add\x18\x02 \x01(\v2\x13.bastion.v1.AddressR\x03add\x12%\n" +
@@ -375,7 +383,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x06remove\x18\x03 \x01(\tR\x06remove\x12'\n" +
 	"\x0fremove_together\x18\b \x03(\tR\x0eremoveTogether\x12)\n" +
 	"\x10images_destroyed\x18\n" +
-	" \x01(\bR\x0fimagesDestroyed\x12\x16\n" +
+	" \x01(\bR\x0fimagesDestroyed\x12\"\n" +
+	"\rword_given_at\x18\v \x01(\x04R\vwordGivenAt\x12\x16\n" +
 	"\x06locate\x18\x04 \x01(\bR\x06locate\x12\x14\n" +
 	"\x05evict\x18\a \x01(\x04R\x05evict\x12!\n" +
 	"\fretire_proxy\x18< \x01(\tR\vretireProxy\x12=\n" +

@@ -145,6 +145,11 @@ func (m *AdminRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if m.WordGivenAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WordGivenAt))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.ImagesDestroyed {
 		i--
 		if m.ImagesDestroyed {
@@ -399,6 +404,9 @@ func (m *AdminRequest) SizeVT() (n int) {
 	}
 	if m.ImagesDestroyed {
 		n += 2
+	}
+	if m.WordGivenAt != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WordGivenAt))
 	}
 	l = len(m.Replaces)
 	if l > 0 {
@@ -766,6 +774,25 @@ func (m *AdminRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ImagesDestroyed = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WordGivenAt", wireType)
+			}
+			m.WordGivenAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WordGivenAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Replaces", wireType)

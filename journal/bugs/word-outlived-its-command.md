@@ -10,7 +10,7 @@ The command has always repeated its request until then, 0.8's too. A word that l
 
 **What the word covers.** An image that is made while the command runs is as dangerous, and the refusal said "made so far". It now says to make no other until the change is complete, as do the flag and the guarantees.
 No rule can close this: the operator destroys the images before he types the command. To announce the growth at the first request would narrow it,
-but a cell of one that then restarted would wait for a replica that may never have been started.
+but a cell of one that then restarted would wait for a replica that may never have been started. That was wrong: [a rule closed it](image-made-during-a-growth.md), and the word is again about the past.
 
 **Test.** `TestWordDoesNotOutliveItsCommand`, for one voter and for growth by four.
 

@@ -71,6 +71,7 @@ func parseFlags() *options {
 	flag.BoolVar(&o.declared, "declared", false, "the cell knows the limit of -bad, and lets some voters be silent: see silence.go")
 	flag.BoolVar(&o.wideWord, "wideword", false, "an empty disk needs no vouch, and -destroy covers no past of which a majority stay")
 	flag.BoolVar(&o.soleExpires, "soleexpires", false, "a sole voter's log expires like any other, and so its past is forgotten: see overlap.go")
+	flag.BoolVar(&o.growing, "growing", false, "two learners have just been added, on the word that every earlier image is destroyed: see overlap.go")
 	flag.IntVar(&o.maxDrops, "drops", 0, "how often followers may drop their state to refill: see refill.go")
 	flag.BoolVar(&o.lostDrops, "lostdrops", false, "with -drops: such a follower is lost, and one of the bad")
 	flag.BoolVar(&o.pollsEarly, "early", false, "followers learn of commits from one another: see learn.go")

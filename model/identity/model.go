@@ -34,7 +34,7 @@ type bounds struct {
 	copies, writes             bool
 	onlyExpiredAdmits          bool
 	declared, wideWord         bool // see silence.go
-	soleExpires                bool // see overlap.go
+	soleExpires, growing       bool // see overlap.go
 	maxDrops                   int  // see refill.go
 	lostDrops                  bool
 	pollsEarly                 bool // see learn.go
@@ -67,6 +67,9 @@ func (m *model) initial() state {
 		mem.admittedBy = only(0)
 		if i < m.voters {
 			mem.changedBy = only(0)
+		}
+		if m.growing && (i == m.voters || i == m.voters+1) {
+			mem.announcedBy = only(0)
 		}
 		mem.runs[0] = run{role: follower, term: 1, admittedBy: only(0), proof: 0}
 		if m.coldStart {

@@ -9,6 +9,8 @@ package main
 //     voters of the last week includes at least half of the new voters, all of whom hold the announcement.
 //  4. Sole voters. Such a log does not expire, so its past is never forgotten. With -soleexpires, both are as any other.
 //     In internal/core/consensus that is sole.go, which also asks for the word at a growth that this lets through.
+//  5. Growth. With -growing the search begins as the word is given. While the unsuspended voters are too few to overlap those to come,
+//     the learners count as announced, even a sole voter's log expires, and its past needs no overlap. That is growth.go.
 //
 // Time is one step: a week has passed since some committed entry, the horizon. Every log that lacks it has then expired.
 
@@ -80,6 +82,24 @@ func (m *model) joining(s *state, log entrySet) (set memberSet) {
 	return set
 }
 
+// outgrowing returns the learners to which rule 5 applies at the end of a log.
+func (m *model) outgrowing(s *state, log entrySet) (set memberSet) {
+	if !m.growing || m.changes(s)&log != only(0) {
+		return 0
+	}
+	for i := range m.size {
+		if s.members[i].announcedBy.has(0) {
+			set |= onlyMember(i)
+		}
+	}
+	voters := m.votersAfter(s, log)
+	p := past{voters: voters &^ m.suspendedIn(s, log, log), size: voters.count()}
+	if p.size > 1 && p.voters.count() >= m.holdersNeeded(p, voters|set) {
+		return 0
+	}
+	return set
+}
+
 // isUnpromoted reports whether a run is a learner by its own log. It then answers any candidate that asks it as one.
 func (m *model) isUnpromoted(s *state, mem *member, r *run) bool {
 	return r.role != stopped && !r.stranded && !r.isRefilling() && (mem.changedBy&m.entries(s, r.log) == 0 || m.weakened == joinersAlwaysAnswer)
@@ -119,6 +139,13 @@ func overlapNeeded(voters memberSet) int { return (voters.count() + 1) / 2 }
 type past struct {
 	voters memberSet
 	size   int // with the suspended
+	// By rule 5, these voters need not overlap it, so long as just these are suspended.
+	grown, away memberSet
+}
+
+// growsInto reports whether rule 5 lets a change leave p behind. The word lapses with a suspension or a return.
+func (m *model) growsInto(p past, next, suspended memberSet) bool {
+	return next == p.grown && (suspended == p.away || m.weakened == wordNeverLapses)
 }
 
 // recentVoters returns the unsuspended voters of each prefix of a log that has not expired.
@@ -136,9 +163,13 @@ func (m *model) recentVoters(s *state, log entrySet) (sets []past) {
 		if voters.count() == 1 && m.isStamped(s, prefix) && !m.soleExpires && m.weakened != solePastExpires {
 			expired = false
 		}
-		p := past{voters, voters.count()}
+		p := past{voters: voters, size: voters.count()}
 		if m.weakened != suspendedOverlap {
 			p.voters &^= m.suspendedIn(s, prefix, prefix)
+		}
+		if growers := m.outgrowing(s, prefix); growers != 0 {
+			p.grown = voters | growers
+			p.away = voters &^ p.voters
 		}
 		if !expired && !m.wasWaived(s, p, log&^prefix) && (m.weakened != onlyLastMembership || e == log.last()) {
 			sets = append(sets, p)
@@ -151,7 +182,8 @@ func (m *model) recentVoters(s *state, log entrySet) (sets []past) {
 func (m *model) wasWaived(s *state, p past, later entrySet) bool {
 	for change := range (m.changes(s) & later).all {
 		log := m.entries(s, change)
-		if next := m.votersAfter(s, log); m.destroysImages && m.isStamped(s, log) && (p.voters&next).count() < m.holdersNeeded(p, next) {
+		next := m.votersAfter(s, log)
+		if m.growsInto(p, next, m.suspendedIn(s, log, log)) || m.destroysImages && m.isStamped(s, log) && (p.voters&next).count() < m.holdersNeeded(p, next) {
 			return true
 		}
 	}
@@ -212,6 +244,9 @@ func (x *expansion) eachBacking(term uint8, voters, next memberSet, yield func(h
 // without the suspended, if those of a set who stay cannot elect with empty disks in place of the rest.
 func (m *model) waive(sets []past, next, suspended memberSet) (kept []past, word bool) {
 	for _, p := range sets {
+		if m.growsInto(p, next, suspended) {
+			continue
+		}
 		set := p.voters
 		hasFormer := set&^next != 0 || m.weakened == wordCoversGrowth
 		fewStay := (set&next).count() <= set.count()/2+1 || m.weakened == wordCoversSpareVoter

@@ -46,6 +46,7 @@ type configuration struct {
 	excused, muted memberSet // see suspend.go
 	joining        memberSet // see overlap.go
 	expired        bool      // likewise
+	soleExpires    bool      // likewise
 	emptied        memberSet // likewise
 	shrinking      bool      // see silence.go
 	limit          int       // see migration.go
@@ -62,6 +63,11 @@ func (m *model) configurationOf(s *state, log, applied entrySet, forElection boo
 	}
 	if m.maxChanges > 0 {
 		c.joining = m.joining(s, log)
+		growers := m.outgrowing(s, log)
+		if m.weakened != growersUnheard {
+			c.joining |= growers
+		}
+		c.soleExpires = m.soleExpires || growers != 0 && m.weakened != growingSoleNeverExpires
 		c.expired = m.hasExpired(s, log, forElection)
 		c.emptied = m.emptied(s)
 		c.shrinking = m.announcesFewer(s, log)
@@ -90,7 +96,7 @@ func (m *model) quorum(c configuration, t tally) bool {
 func (m *model) quorumOf(voters memberSet, c configuration, t tally) bool {
 	majority := voters.count()/2 + 1
 	missing := ((voters | c.joining) &^ t.answered &^ c.excused).count()
-	expired := c.expired && (voters.count() > 1 || m.soleExpires) && (m.weakened != oneSureVoterWillDo || voters&t.sure == 0)
+	expired := c.expired && (voters.count() > 1 || c.soleExpires) && (m.weakened != oneSureVoterWillDo || voters&t.sure == 0)
 	heardAll := missing == 0 || missing == 1 && c.mayMissOne
 	heardEnough := heardAll || m.declared && m.hearsEnough(voters, c, t)
 	if (voters&t.sure).count() >= majority || heardAll && (voters&t.current).count() >= majority {

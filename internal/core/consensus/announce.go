@@ -146,7 +146,7 @@ func (ld *leader) missingFromOverlap(members membership, isReady func(Member) bo
 	return ""
 }
 
-const everyMembersDisk = "any member's disk, former or present, make no other until the change is complete"
+const everyMembersDisk = "any member's disk, former or present, that has been made so far"
 
 // overlapError says why some members are too far from some pasts, and what the operator can do.
 func overlapError(apart []past, members membership, d declaration) error {

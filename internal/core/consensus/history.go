@@ -21,7 +21,7 @@ import (
 //     A log that ends between the two needs the answers of the voters to come as well. Only a master that has
 //     committed in its term may withdraw an announcement, since until then the change may yet commit.
 //
-// model/identity checks them. sole.go has the rules for a sole voter, and unstamped.go those for logs from before cell version 4.
+// model/identity checks them. sole.go has the rules for a sole voter, growth.go those for a growth on the word, and unstamped.go those for logs from before cell version 4.
 
 // A history is what a log records for those rules. It is never changed in place.
 type history struct {

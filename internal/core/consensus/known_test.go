@@ -83,3 +83,12 @@ func TestKnownIssueYoungImageOfASoleVoterOfVersionEightElectsItself(t *testing.T
 		return nil
 	})
 }
+
+// Its disk is just like the image of a voter that release 0.8 has since replaced with no word, which must not elect itself.
+func TestKnownIssueSoleVoterOfVersionEightWithNoBadDisksExpires(t *testing.T) {
+	c, sole := soleVoters["founded"](t)
+	sole.crash()
+	c.timeOff = 30 * day
+	sole.start()
+	knownbug.Expect(t, c.checkServes)
+}

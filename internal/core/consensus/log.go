@@ -120,6 +120,7 @@ func (l *raftLog) updateElectorate() {
 	found.applied = at.Index
 	found.active = end.activeVoters()
 	found.history = end.history
+	found.isOutgrown = end.outgrowsVoters()
 	found.calendar = &l.calendar
 	l.electorate = found
 }

@@ -25,11 +25,12 @@ type electorate struct {
 	replaced map[uint64][]admission
 	applied  uint64 // the admissions up to this index are known to be committed
 
-	active   []uint64 // the voters at the end of the log, less those that are suspended
-	history  history  // likewise at its end
-	calendar *calendar
-	limit    limit
-	declared declaration
+	active     []uint64 // the voters at the end of the log, less those that are suspended
+	history    history  // likewise at its end
+	isOutgrown bool     // likewise: see growth.go
+	calendar   *calendar
+	limit      limit
+	declared   declaration
 }
 
 // admit takes in a pending admission.
@@ -59,10 +60,10 @@ func (e *electorate) isVoter(id uint64) bool {
 	return slices.ContainsFunc(e.voters(), func(m Member) bool { return m.ID == id })
 }
 
-// joining returns the learners whose promotion has been announced, and not yet proposed.
+// joining returns the learners whose promotion has been announced, or counts as announced, and not yet proposed.
 func (e *electorate) joining() (learners []Member) {
 	for _, m := range e.memberships[len(e.memberships)-1] {
-		if slices.Contains(e.history.joining, m.ID) {
+		if slices.Contains(e.history.joining, m.ID) || m.Learner && e.isOutgrown {
 			learners = append(learners, m)
 		}
 	}
@@ -73,7 +74,7 @@ func (e *electorate) joining() (learners []Member) {
 func (e *electorate) asked() []Member { return append(e.voters(), e.joining()...) }
 
 func (e *electorate) isAsked(id uint64) bool {
-	return e.isVoter(id) || slices.Contains(e.history.joining, id)
+	return slices.ContainsFunc(e.asked(), func(m Member) bool { return m.ID == id })
 }
 
 // size returns the most voters that any of the memberships has.
@@ -145,7 +146,8 @@ func (e *electorate) quorumOf(members membership, weigh func(Member) support) bo
 
 // allowsDoubt reports whether members may elect and commit on the answers of every voter, with no sure majority.
 // The log of a sole voter does not expire, since it grows only on the operator's word (sole.go).
-// But an undated or unguarded one does, since nobody was asked for that word. An undated one of two voters does not while either is sure, since nothing has been committed without that one.
+// But an undated or unguarded one does, since nobody was asked for that word, and so does one from after the word.
+// An undated one of two voters does not while either is sure, since nothing has been committed without that one.
 func (e *electorate) allowsDoubt(members membership, sureVoters int) bool {
 	if !e.history.begun && members.majority() <= int(e.limit) { // mutant:limit-allowsDoubt
 		return false
@@ -153,6 +155,7 @@ func (e *electorate) allowsDoubt(members membership, sureVoters int) bool {
 	isHalfSure := members.voters() == 2 && sureVoters > 0 && e.isUndated()
 	isSole := members.voters() == 1 && !e.isUndated()     // mutant:history-isSole
 	isSole = isSole && !e.history.isUnguarded(e.declared) // mutant:sole-allowsDoubt
+	isSole = isSole && !e.isOutgrown                      // mutant:growth-allowsDoubt
 	return isSole || isHalfSure || !e.hasExpired()
 }
 

@@ -15,7 +15,7 @@ import (
 // It gets an id of its own, even if its name has been used before.
 // It is refused if the promotion that would follow is not allowed (announce.go).
 // It joins as a learner: voters.go says when it becomes a voter. The operator's word is not kept, since
-// an image may be made at any later time. A promotion that takes it is made by a call that finds the learners ready.
+// it may lapse (growth.go). A promotion that takes it is made by a call that finds the learners ready.
 // A nil error means only that the change is proposed, or already made: it shows
 // in Members when it commits, and may be asked for again if the master changes.
 func (n *Node) AddMember(now clock.Instant, name, addr string, images Images) error {

@@ -135,7 +135,7 @@ func TestWordDoesNotOutliveItsCommand(t *testing.T) {
 			c.add(master)
 		}
 		voters, late := size+learners-1, c.addReplica()
-		c.wantGrowthRefused(master, "make no other until the change is complete")
+		c.wantGrowthRefused(master, everyMembersDisk)
 		c.check(master.node.AddMember(master.clock(), late.name, late.addr(), ImagesDestroyed))
 		c.run(timeout)
 		late.start()

@@ -63,6 +63,7 @@ func (c Cell) AddMember(ctx context.Context, name, addr string) (votes bool, err
 
 func (c Cell) addMember(ctx context.Context, name, addr, replaces string) (votes bool, err error) {
 	var wasAbsent, isPresent bool
+	request := &pb.AdminRequest{Add: &pb.Address{Name: name, Addr: addr}, Replaces: replaces, KnowsLearners: true, ImagesDestroyed: c.ImagesDestroyed}
 	err = c.retry(ctx, func(status bastion.Status) error {
 		joiner := statusOf(status, name)
 		isPresent = joiner.Addr == addr
@@ -71,7 +72,8 @@ func (c Cell) addMember(ctx context.Context, name, addr, replaces string) (votes
 			return pb.Errorf(pb.Code_CONFLICT, "%s has halted: %s; put that right and add it again, or remove it", name, joiner.Detail)
 		}
 		c.Progress.report("%s is %s, at entry %d of %d", name, cmp.Or(joiner.State, "new"), joiner.Applied, statusOf(status, status.Master).Applied)
-		reply, err := c.ask(ctx, status, status.Master, &pb.AdminRequest{Add: &pb.Address{Name: name, Addr: addr}, Replaces: replaces, KnowsLearners: true, ImagesDestroyed: c.ImagesDestroyed})
+		reply, err := c.ask(ctx, status, status.Master, request)
+		request.WordGivenAt = cmp.Or(request.WordGivenAt, reply.GetIndex())
 		isPresent = isPresent || reply.GetLearner() // the status may be older
 		votes = err == nil && !reply.Learner
 		return err
