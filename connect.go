@@ -160,6 +160,9 @@ func (l *link) received(f *pb.ServerFrame, secret, seen uint64, lease time.Durat
 		l.Tell(func(core *dial.Dialer, _ clock.Instant) { core.LearnReplicas(f.Replicas) })
 		l.Tell(l.lookUpAhead)
 	}
+	if f.Replaced != nil {
+		l.Tell(func(core *dial.Dialer, _ clock.Instant) { core.Leave(dial.ToldOfReplacement(f.Replaced)) })
+	}
 	if f.Move != nil {
 		l.Tell(func(core *dial.Dialer, now clock.Instant) { core.Move(now, f.Move) })
 	}

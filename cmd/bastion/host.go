@@ -16,6 +16,7 @@ import (
 	"github.com/tallowmere/bastion/internal/net/trust"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/server/crash"
+	"github.com/tallowmere/bastion/internal/server/proxy"
 	"github.com/tallowmere/bastion/internal/server/replica"
 	"github.com/tallowmere/bastion/internal/server/tuning"
 )
@@ -27,6 +28,14 @@ type server interface {
 	metrics.Server
 	zookeeper.Server
 	Close() error
+}
+
+// leftCellOf returns nil for a replica, which halts instead.
+func leftCellOf(s server) func() uint64 {
+	if p, ok := s.(*proxy.Proxy); ok {
+		return p.LeftCell
+	}
+	return nil
 }
 
 // A host runs a server beside its HTTP address.
@@ -113,7 +122,7 @@ func (h *host) runOnce(stopped context.Context, title string, start func(fail fu
 	defer forget() // or it would keep this server's memory through every later run
 	if ln != nil {
 		fail(web.Serve(ctx, ln, web.Config{
-			Title: title, Cell: s.Addr(), Dial: s.Dialer(), Server: s, Timeout: h.conn.timeout,
+			Title: title, Cell: s.Addr(), Dial: s.Dialer(), Server: s, LeftCell: leftCellOf(s), Timeout: h.conn.timeout,
 			Pprof: h.pprof || h.creds != nil, Credentials: h.creds, Logger: h.out.logger(),
 		}))
 	}

@@ -174,10 +174,18 @@ func testJavaAmongSeveralCells(t *testing.T, java classPath) {
 	restored := site{t, loopback(old.port + 91)}
 	replica := []string{"--cell-name", "restored", "--name", "r1", "--members", "r1=" + loopback(old.port+90), "--data", data}
 	start(t, append([]string{"bastion", "restore", backup, "--replace", "--incarnation", "1"}, replica...)...).wantExit(0)
-	start(t, append([]string{"bastion", "serve", "--http", restored.addr}, replica...)...)
-	eventually(t, "the restoration is ready", func() bool { return restored.do("GET", "/readyz", "").status == 200 })
+	proxy, restoredAt, proxyAt := site{t, loopback(old.port + 93)}, loopback(old.port+90), loopback(old.port+92)
 	old.port = testcell.PortsFor(t).First
 	old.start("--replicas=1")
+	old.bastion("put", "/behind-proxy", "x").wantExit(0)
+	start(t, "bastion", "proxy", "--cell", id+"@"+old.Processes[0].Addr+","+restoredAt, "--listen", proxyAt, "--http", proxy.addr)
+	eventually(t, "the proxy is ready", func() bool { return proxy.do("GET", "/readyz", "").status == 200 })
+	behindProxy := java.start(t, nil, "io.github.tallowmere.bastion.LeftProxyChecks", id, proxy.addr, old.httpAddresses())
+	eventually(t, "its client holds a lock", func() bool { return strings.Contains(behindProxy.stdout.String(), "holding") })
+
+	start(t, append([]string{"bastion", "serve", "--http", restored.addr}, replica...)...)
+	eventually(t, "the restoration is ready", func() bool { return restored.do("GET", "/readyz", "").status == 200 })
+	behindProxy.wantExit(0)
 	java.start(t, nil, "io.github.tallowmere.bastion.CensusChecks", id, status.Cell, old.httpAddresses(), restored.addr, stranger.httpAddresses()).wantExit(0)
 }
 

@@ -256,6 +256,8 @@ type Welcome struct {
 	CellId         uint64   `protobuf:"fixed64,10,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`                        // zero if not yet known, and then it can only be asked for status
 	TakesFragments bool     `protobuf:"varint,40,opt,name=takes_fragments,json=takesFragments,proto3" json:"takes_fragments,omitempty"` // see ClientFrame.fragment and ClientFrame.reply_allowance, or for a proxy Uplink.fragment
 	WentBack       bool     `protobuf:"varint,90,opt,name=went_back,json=wentBack,proto3" json:"went_back,omitempty"`                   // with an error: the cell lacks a revision that the caller, or this proxy, has seen
+	// With an error, and nothing else: this proxy has left that cell, having found its restoration serving. So must that cell's clients.
+	ReplacedCell uint64 `protobuf:"fixed64,91,opt,name=replaced_cell,json=replacedCell,proto3" json:"replaced_cell,omitempty"`
 	// The ids of the cells that this one was restored from, oldest first. An address with one of them means this cell too.
 	Ancestors []uint64 `protobuf:"fixed64,60,rep,packed,name=ancestors,proto3" json:"ancestors,omitempty"`
 	// For a caller that wants them, to tell whether its addresses are this cell's: the proxies that
@@ -388,6 +390,13 @@ func (x *Welcome) GetWentBack() bool {
 		return x.WentBack
 	}
 	return false
+}
+
+func (x *Welcome) GetReplacedCell() uint64 {
+	if x != nil {
+		return x.ReplacedCell
+	}
+	return 0
 }
 
 func (x *Welcome) GetAncestors() []uint64 {
@@ -717,7 +726,9 @@ type ServerFrame struct {
 	RetryAfterMillis uint32 `protobuf:"varint,110,opt,name=retry_after_millis,json=retryAfterMillis,proto3" json:"retry_after_millis,omitempty"` // with a reply that is shed: there is little hope for another try before then
 	// With pong, which may come unasked: the wait is expected, so keep this connection, and ping seldom. Either the
 	// Open has a place in a queue that is moving, or there is an outage, and other clients are trying the replicas.
-	Stay          bool   `protobuf:"varint,90,opt,name=stay,proto3" json:"stay,omitempty"`
+	Stay bool `protobuf:"varint,90,opt,name=stay,proto3" json:"stay,omitempty"`
+	// The proxy has found the cell's restoration serving, and will hang up. Leave the cell for good: changes that were sent have unknown outcomes.
+	Replaced      *Error `protobuf:"bytes,111,opt,name=replaced,proto3" json:"replaced,omitempty"`
 	WantsReceipt  bool   `protobuf:"varint,11,opt,name=wants_receipt,json=wantsReceipt,proto3" json:"wants_receipt,omitempty"` // send ClientFrame.receipt at once: the proxy paces a fan-out by how long that takes
 	Revision      uint64 `protobuf:"varint,15,opt,name=revision,proto3" json:"revision,omitempty"`                             // with replies: they rest on none that is higher. Give the highest as Hello.seen.
 	unknownFields protoimpl.UnknownFields
@@ -906,6 +917,13 @@ func (x *ServerFrame) GetStay() bool {
 		return x.Stay
 	}
 	return false
+}
+
+func (x *ServerFrame) GetReplaced() *Error {
+	if x != nil {
+		return x.Replaced
+	}
+	return nil
 }
 
 func (x *ServerFrame) GetWantsReceipt() bool {
@@ -1178,7 +1196,7 @@ const file_frame_proto_rawDesc = "" +
 	"\n" +
 	"\x06TUNNEL\x10\x05\x12\v\n" +
 	"\aHISTORY\x10\x06\x12\v\n" +
-	"\aEARLIER\x10\a\"\x92\x05\n" +
+	"\aEARLIER\x10\a\"\xb7\x05\n" +
 	"\aWelcome\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.bastion.v1.ErrorR\x05error\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\tR\x04cell\x12\x18\n" +
@@ -1192,7 +1210,8 @@ const file_frame_proto_rawDesc = "" +
 	"\acell_id\x18\n" +
 	" \x01(\x06R\x06cellId\x12'\n" +
 	"\x0ftakes_fragments\x18( \x01(\bR\x0etakesFragments\x12\x1b\n" +
-	"\twent_back\x18Z \x01(\bR\bwentBack\x12\x1c\n" +
+	"\twent_back\x18Z \x01(\bR\bwentBack\x12#\n" +
+	"\rreplaced_cell\x18[ \x01(\x06R\freplacedCell\x12\x1c\n" +
 	"\tancestors\x18< \x03(\x06R\tancestors\x12!\n" +
 	"\flive_proxies\x18= \x03(\tR\vliveProxies\x12%\n" +
 	"\x0eformer_proxies\x18> \x03(\tR\rformerProxies\x12'\n" +
@@ -1220,7 +1239,7 @@ const file_frame_proto_rawDesc = "" +
 	"\rlast_fragment\x18) \x01(\bR\flastFragment\x12'\n" +
 	"\x0freply_allowance\x18* \x01(\rR\x0ereplyAllowance\x12\x18\n" +
 	"\areceipt\x18\a \x01(\bR\areceipt\x12,\n" +
-	"\x12session_lease_only\x18\b \x01(\bR\x10sessionLeaseOnly\"\xa7\x06\n" +
+	"\x12session_lease_only\x18\b \x01(\bR\x10sessionLeaseOnly\"\xd6\x06\n" +
 	"\vServerFrame\x12+\n" +
 	"\areplies\x18\x01 \x03(\v2\x11.bastion.v1.ReplyR\areplies\x12-\n" +
 	"\arenewal\x18\x02 \x01(\v2\x13.bastion.v1.RenewalR\arenewal\x12>\n" +
@@ -1244,7 +1263,8 @@ const file_frame_proto_rawDesc = "" +
 	"\tcongested\x18. \x01(\bR\tcongested\x12\x17\n" +
 	"\ano_room\x18/ \x01(\bR\x06noRoom\x12,\n" +
 	"\x12retry_after_millis\x18n \x01(\rR\x10retryAfterMillis\x12\x12\n" +
-	"\x04stay\x18Z \x01(\bR\x04stay\x12#\n" +
+	"\x04stay\x18Z \x01(\bR\x04stay\x12-\n" +
+	"\breplaced\x18o \x01(\v2\x11.bastion.v1.ErrorR\breplaced\x12#\n" +
 	"\rwants_receipt\x18\v \x01(\bR\fwantsReceipt\x12\x1a\n" +
 	"\brevision\x18\x0f \x01(\x04R\brevision\"\xed\x01\n" +
 	"\aRenewal\x12\x1d\n" +
@@ -1313,14 +1333,15 @@ var file_frame_proto_depIdxs = []int32{
 	8,  // 10: bastion.v1.ServerFrame.invalidations:type_name -> bastion.v1.Invalidation
 	4,  // 11: bastion.v1.ServerFrame.replicas:type_name -> bastion.v1.Address
 	3,  // 12: bastion.v1.ServerFrame.move:type_name -> bastion.v1.Move
-	15, // 13: bastion.v1.Renewal.leases:type_name -> bastion.v1.Leases
-	8,  // 14: bastion.v1.Renewal.unacknowledged:type_name -> bastion.v1.Invalidation
-	16, // 15: bastion.v1.Renewal.horizon:type_name -> bastion.v1.Horizon
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	11, // 13: bastion.v1.ServerFrame.replaced:type_name -> bastion.v1.Error
+	15, // 14: bastion.v1.Renewal.leases:type_name -> bastion.v1.Leases
+	8,  // 15: bastion.v1.Renewal.unacknowledged:type_name -> bastion.v1.Invalidation
+	16, // 16: bastion.v1.Renewal.horizon:type_name -> bastion.v1.Horizon
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_frame_proto_init() }

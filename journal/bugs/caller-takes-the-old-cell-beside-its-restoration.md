@@ -21,7 +21,7 @@ The reproduction with an old proxy had to be changed once this release no longer
 **Cost.** Three handshakes at a login in place of one, and longer waits beside dead servers. [The figures](../roll-call.md#what-it-costs) are also the new limits of the tests that pinned the old ones.
 
 **A later test** found that a proxy that had left its cell still listed that cell's replicas in its refusal, so new callers went there. The refusal now names no cell (`TestProxyLeavesItsCellWhenTheRestorationAnswersLate`).
-Its earlier clients have learned those addresses, and go on in the old cell if their own lists do not lead to the restoration.
+Its earlier clients had learned those addresses, and [are now told to leave](clients-outlasted-a-proxy-that-left.md).
 
 **What is left.** A restoration that stays silent for longer than its wait is passed over, and the old cell is used until it answers (`TestKnownIssueRestorationThatStaysSilentIsPassedOver`).
 Until then the caller sees just what it would beside a dead server, where it must be served within 5 s.

@@ -91,6 +91,8 @@ class Link:
         if frame.replicas:
             self._connector.learn_replicas(frame.replicas)
             self._look_up_ahead()
+        if frame.replaced:
+            self._connector.book.note_left_by_proxy(frame.replaced)
         if frame.move:
             self._connector.move(self._session.leases.now, frame.move)
         self._unreachable = frame.unreachable

@@ -17,6 +17,7 @@ from .test_driver import FakeCell, Listener
 
 OURS = m.Welcome(cell="fake", cell_id=5)
 RESTORATION = m.Welcome(cell="fake.1", cell_id=1 << 40, ancestors=[5, 6])
+LEFT = m.Welcome(error=m.Error(message="this cell has been restored"), replaced_cell=5)
 
 
 class RestorationTest(unittest.TestCase):
@@ -44,6 +45,20 @@ class RestorationTest(unittest.TestCase):
         with self.assertRaisesRegex(bastion.Invalid, "has been restored"):
             client.reopen(timeout=PATIENCE)
 
+    def test_a_session_ends_when_its_proxy_leaves_the_cell(self) -> None:
+        cell = FakeCell()
+        self.addCleanup(cell.listener.stop)
+        client = bastion.connect(join_address(*cell.listener.address), timeout=PATIENCE)
+        self.addCleanup(client._driver.abandon)
+        client.read("/file")
+
+        cell.send(replaced=LEFT.error)
+        eventually(lambda: client.state is bastion.State.EXPIRED)
+        with self.assertRaisesRegex(bastion.Error, "has been restored"):
+            client.read("/file")
+        with self.assertRaisesRegex(bastion.Invalid, "has been restored"):
+            client.reopen(timeout=PATIENCE)
+
     def lookout(self, silent: list[str]) -> tuple[AddressBook, Lookout]:
         book = AddressBook("a:1,b:1,x:1", bastion.Placement.SPREAD)
         book.learn(OURS)
@@ -58,6 +73,8 @@ class RestorationTest(unittest.TestCase):
             (m.Welcome(), False, True),
             (given_up, False, True),
             (RESTORATION, True, True),
+            (LEFT, True, True),
+            (m.Welcome(error=LEFT.error, replaced_cell=9), False, True),
         ):
             book, lookout = self.lookout(["x:1"])
             lookout.answered(lookout.targets()[0], answer)

@@ -46,6 +46,10 @@ func (d *Dialer) Answered(now clock.Instant, id ID, w *pb.Welcome) {
 	if a == nil {
 		return
 	}
+	if hasLeft(w, d.cell.id) {
+		d.Leave(ToldOfReplacement(w.Error))
+		return
+	}
 	a.welcome = w
 	d.exert().find(a.server).hasHadTurn = true
 	d.effort.find(a.server).wasUnreachable = false

@@ -76,6 +76,8 @@ func (l *Lookout) Targets() []string {
 // A restoration with no master may yet be given up, so it is asked again soon.
 func (l *Lookout) Answered(addr string, w *pb.Welcome) error {
 	switch isRestoration := address.Replaces(w, l.id, l.lastingID); {
+	case hasLeft(w, l.id):
+		return ToldOfReplacement(w.Error)
 	case isRestoration && !w.NoMaster: // mutant:restoration-lookout
 		return replacedBy(w, addr)
 	case isRestoration && !slices.Contains(l.silent, addr):
@@ -89,4 +91,12 @@ func (l *Lookout) Answered(addr string, w *pb.Welcome) error {
 
 func replacedBy(w *pb.Welcome, addr string) error {
 	return pb.Errorf(pb.Code_INVALID, "this cell has been restored as another cell, %q, which serves at %s; stop the old one for good, and start afresh", w.Cell, addr)
+}
+
+// hasLeft reports whether an answer is from a proxy that has found the restoration of a cell serving.
+func hasLeft(w *pb.Welcome, id uint64) bool { return id != 0 && w.ReplacedCell == id }
+
+// ToldOfReplacement returns why to leave a cell, given what one of its proxies has said of its restoration.
+func ToldOfReplacement(said *pb.Error) error {
+	return pb.Errorf(pb.Code_INVALID, "a proxy has left the cell: %s", said.GetMessage())
 }

@@ -25,12 +25,14 @@ func TestLookoutLeavesOnlyForARestorationThatServes(t *testing.T) {
 		answer            *pb.Welcome
 		leaves, asksAgain bool
 	}{
-		"its own cell":        {answer: &pb.Welcome{CellId: 1}},
-		"a copy":              {answer: &pb.Welcome{Cell: "prod.1", CellId: 9}},
-		"another's":           {answer: &pb.Welcome{CellId: 9, Ancestors: []uint64{7, 8}}},
-		"a server of no cell": {answer: &pb.Welcome{}, asksAgain: true},
-		"one with no master":  {answer: givenUp, asksAgain: true},
-		"a restoration":       {answer: restorationOfCell1(), leaves: true, asksAgain: true},
+		"its own cell":          {answer: &pb.Welcome{CellId: 1}},
+		"a copy":                {answer: &pb.Welcome{Cell: "prod.1", CellId: 9}},
+		"another's":             {answer: &pb.Welcome{CellId: 9, Ancestors: []uint64{7, 8}}},
+		"a server of no cell":   {answer: &pb.Welcome{}, asksAgain: true},
+		"one with no master":    {answer: givenUp, asksAgain: true},
+		"a proxy that left it":  {answer: &pb.Welcome{ReplacedCell: 1}, leaves: true, asksAgain: true},
+		"one that left another": {answer: &pb.Welcome{ReplacedCell: 9}, asksAgain: true},
+		"a restoration":         {answer: restorationOfCell1(), leaves: true, asksAgain: true},
 	} {
 		l := newLookout("a:1,x:1", 1, 1, []string{"x:1"}, 0)
 		l.Targets()
@@ -118,6 +120,19 @@ func TestLaterSessionDoesNotTakeACellThatHasBeenRestoredMeanwhile(t *testing.T) 
 		}
 		if _, id := login(next.Successor(seed), oldCellBeside(nil)); id != 0 {
 			t.Fatal("it went back to the old cell when the restoration fell silent")
+		}
+	}
+}
+
+func TestLaterSessionDoesNotTakeACellThatAProxyHasLeft(t *testing.T) {
+	left := &pb.Welcome{Error: pb.Errorf(pb.Code_OVERLOADED, "restored"), ReplacedCell: 1}
+	for seed := range uint64(10) {
+		d := expect.That(New(Caller{Cell: pb.CellID(1) + "@a:1,x:1"}, seed)).OK(t)
+		now, _ := login(d, oldCellBeside(nil))
+		d.Opened(now, "prod", 1)
+		next := d.Successor(seed)
+		if _, id := login(next, oldCellBeside(left)); id != 0 || next.Replaced() == nil {
+			t.Fatalf("it used cell %d", id)
 		}
 	}
 }

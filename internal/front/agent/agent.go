@@ -108,7 +108,7 @@ func (a *Agent) Serve(ctx context.Context) error {
 
 		KeptWaiting: a.isKeptWaiting,
 	}
-	port := web.Port{Data: data, Pages: pages, Welcome: a.router.welcome, Logger: a.cfg.Logger}
+	port := web.Port{Data: data, Pages: pages, Welcome: a.router.welcome, LeftCell: a.router.leftCell, Logger: a.cfg.Logger}
 	return port.Serve(ctx, func(srv *http.Server) error {
 		srv.ConnState = newIdleCloser(min(callers/16, 256), gate.Clients.Connections, gate.Clients.Memory).note
 		srv.Handler = keepRoom(gate.Clients.Connections, onFull, srv.Handler)

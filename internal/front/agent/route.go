@@ -68,6 +68,13 @@ func (r *router) hasFreshSignOfLife() bool {
 
 func (r *router) welcome(context.Context) *pb.Welcome { return r.latest.Load().welcome }
 
+func (r *router) leftCell() uint64 {
+	if r.cell.Err() == nil {
+		return 0
+	}
+	return r.latest.Load().welcome.CellId
+}
+
 // connect greets the latest server as the agent's principal, whoever the hello names, and only if it is still of our cell (P13).
 func (r *router) connect(ctx context.Context, hello *pb.Hello) (net.Conn, *pb.Welcome, error) {
 	if why := context.Cause(r.cell); why != nil {

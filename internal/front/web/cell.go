@@ -26,6 +26,8 @@ const (
 	// cellIDHeader has the id of the cell that answers. An id in cellHeader also matches the cells
 	// restored from that one, so only this lets a caller keep to the cell of its session.
 	cellIDHeader = "Bastion-Cell-Id"
+	// replacedHeader has the id of a cell that this proxy or agent has left, having found its restoration serving.
+	replacedHeader = "Bastion-Replaced"
 )
 
 // A cellGuard passes on the requests that name this cell, or none.
@@ -46,6 +48,20 @@ func (g cellGuard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w = &stampingWriter{ResponseWriter: w, cell: func() uint64 { return g.welcome(r.Context()).GetCellId() }}
 	}
 	g.next.ServeHTTP(w, r)
+}
+
+// refuseOnceLeft turns away each request that names a cell, once this server has left its own.
+func refuseOnceLeft(leftCell func() uint64, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		id := leftCell()
+		if id == 0 || r.Header.Get(cellHeader) == "" {
+			next.ServeHTTP(w, r)
+			return
+		}
+		w.Header().Set(replacedHeader, pb.CellID(id))
+		err := fmt.Errorf("cell %s has been restored as another cell, so this server must be restarted", pb.CellID(id))
+		refuseCell(w, r, http.StatusServiceUnavailable, connect.NewError(connect.CodeUnavailable, err))
+	})
 }
 
 // A stampingWriter gives a response its cellIDHeader, and only as that begins. A request

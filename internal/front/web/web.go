@@ -35,6 +35,8 @@ type Config struct {
 	Timeout time.Duration  // for each request to the cell
 	Pprof   bool           // serve /debug/pprof/ too
 	Logger  *slog.Logger
+	// LeftCell, unless it is nil, returns the id of a cell whose restoration the server has found serving, or zero.
+	LeftCell func() uint64
 	// MaxSilence is as in gateway.Config.
 	MaxSilence time.Duration
 	// Credentials put the address in TLS. Without them every caller is an administrator.
@@ -54,7 +56,7 @@ func Serve(ctx context.Context, ln net.Listener, cfg Config) error {
 	}
 	own := &ownProxy{cfg: cfg}
 	gate := cfg.Server.Gate()
-	return Port{Data: data, Pages: pagesOf(cfg, sessions), Welcome: own.welcome, Logger: cfg.Logger}.Serve(ctx, func(srv *http.Server) error {
+	return Port{Data: data, Pages: pagesOf(cfg, sessions), Welcome: own.welcome, LeftCell: cfg.LeftCell, Logger: cfg.Logger}.Serve(ctx, func(srv *http.Server) error {
 		return caller.ServeMetered(srv, secure(gate.Listener(ln), cfg), gate)
 	})
 }
@@ -64,15 +66,20 @@ type Port struct {
 	Data  gateway.Config
 	Pages *http.ServeMux // its own routes, to which those are added
 	// Welcome says which cell this is, or is nil if that is not known.
-	Welcome func(context.Context) *pb.Welcome
-	Logger  *slog.Logger
+	Welcome  func(context.Context) *pb.Welcome
+	LeftCell func() uint64 // as in Config
+	Logger   *slog.Logger
 }
 
 // Serve is the package's Serve, with a function that runs the server on its listener.
 func (p Port) Serve(ctx context.Context, run func(*http.Server) error) error {
 	changes := &changeCounter{next: p.handler()}
+	var handler http.Handler = cellGuard{p.Welcome, changes}
+	if p.LeftCell != nil {
+		handler = refuseOnceLeft(p.LeftCell, handler)
+	}
 	srv := &http.Server{
-		Handler:           guard(cellGuard{p.Welcome, changes}, p.Logger),
+		Handler:           guard(handler, p.Logger),
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       time.Minute,
 		IdleTimeout:       2 * time.Minute,

@@ -121,6 +121,38 @@ func TestProxyLeavesItsCellWhenTheRestorationAnswersLate(t *testing.T) {
 	expect.That(bastion.Dial(brief, p.Addr())).Fails(t, context.DeadlineExceeded) // it gives no other address
 }
 
+func TestClientLeavesTheCellThatItsProxyHasLeft(t *testing.T) {
+	t.Parallel()
+	ctx := withLongTimeout(t)
+	given, reveal := besideLateRestoration(ctx, t)
+	p := expect.That(proxy.Start(proxy.Config{Listen: "127.0.0.1:0", Cell: given, Logger: slog.New(slog.DiscardHandler)})).OK(t)
+	defer p.Halt()
+	var isProxyAway atomic.Bool // so that only the connection itself can tell it
+	client := expect.That(bastion.Dial(ctx, p.Addr(), bastion.WithDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+		if addr == p.Addr() && isProxyAway.Load() {
+			return nil, net.ErrClosed
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", addr)
+	}))).OK(t)
+	defer client.Close()
+	held, cancel := expect.That(client.Acquire(ctx, "/file")).OK(t).Context(ctx)
+	defer cancel()
+
+	isProxyAway.Store(true)
+	reveal()
+	if <-held.Done(); ctx.Err() != nil {
+		t.Fatal("it still holds the old cell's lock")
+	}
+	_, err := client.Read(ctx, "/file")
+	if !errors.Is(err, bastion.ErrExpired) || !strings.Contains(err.Error(), "has been restored") {
+		t.Errorf("a read gives %v", err)
+	}
+	expect.That(client.Recover(ctx)).Fails(t, bastion.ErrInvalid)
+	if w := p.Welcome(&pb.Hello{}); !strings.HasPrefix(given, pb.CellID(w.ReplacedCell)) {
+		t.Errorf("a client that was away is told %v", w)
+	}
+}
+
 func canceled() context.Context {
 	ctx, cancel := context.WithCancel(context.Background())
 	cancel()

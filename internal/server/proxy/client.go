@@ -27,7 +27,7 @@ func (p *Proxy) Welcome(hello *pb.Hello) *pb.Welcome {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.replaced != nil {
-		return &pb.Welcome{Error: p.replaced} // a caller would learn the old cell's addresses from any more
+		return &pb.Welcome{Error: p.replaced, ReplacedCell: p.LeftCell()} // a caller would learn the old cell's addresses from any more
 	}
 	w := &pb.Welcome{Cell: p.cell, CellId: p.relay.Cell(), Replicas: p.replicas, NoMaster: p.relay.NoMaster(), TakesFragments: true}
 	if p.standalone && w.CellId == 0 && hello.Cell != "" && hello.Cell != w.Cell {
@@ -74,6 +74,7 @@ func (p *Proxy) Serve(nc net.Conn, hello *pb.Hello, done func()) {
 		p.relay.SetClientSeen(id, hello.Seen)
 		p.relay.SetClientZone(id, hello.Zone)
 		p.relay.SetClientAddr(id, remoteAddr(nc))
+		p.tellIfReplaced(conn) // since its Welcome
 	})
 	conn.OnUnread(func() { p.stepAsNewcomer(func() { p.relay.NoteUnread(from.client) }) })
 	p.poller.Adopt(conn, clientIdleTimeout, from.receiveFrame, func(err error) {

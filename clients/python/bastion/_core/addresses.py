@@ -87,6 +87,12 @@ class AddressBook:
         if self.is_restoration(welcome) and not welcome.no_master:
             fact = f'this cell has been restored as another cell, "{welcome.cell}", which serves at {address}'
             self.replaced = self.replaced or f"{fact}; stop the old one for good, and start afresh"
+        elif welcome.error and welcome.replaced_cell and welcome.replaced_cell == self._session_cell_id:
+            self.note_left_by_proxy(welcome.error)
+
+    def note_left_by_proxy(self, said: messages.Error) -> None:
+        """Take a proxy's word that it has found our cell's restoration serving."""
+        self.replaced = self.replaced or f"a proxy has left the cell: {said.message}"
 
     def learn(self, welcome: messages.Welcome, *reached_by: str) -> None:
         """Take what a server of the right cell has said."""

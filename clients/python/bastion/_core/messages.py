@@ -339,6 +339,7 @@ class Welcome:
     zone: str = scalar(70, "string")
     proxy_zones: list[str] = repeated(71, "string")
     went_back: bool = scalar(90, "bool")
+    replaced_cell: int = scalar(91, "fixed64")
 
 
 @dataclass(slots=True)
@@ -404,3 +405,4 @@ class ServerFrame:
     no_room: bool = scalar(47, "bool")
     retry_after_millis: int = scalar(110, "uint")
     stay: bool = scalar(90, "bool")
+    replaced: Error | None = optional(111, Error)

@@ -44,6 +44,12 @@ final class Lookout {
     }
   }
 
+  /** Returns whether a response is from a proxy or an agent that has found our cell's restoration serving. */
+  boolean hasLeftOurCell(Exchange.Response response) {
+    String id = response.headers().get("bastion-replaced");
+    return id != null && id.equals(servers.cellId());
+  }
+
   /** Has a server greeted at once, unless it is under suspicion already. */
   synchronized void suspect(Server server) {
     if (suspects.add(server)) {
@@ -106,12 +112,16 @@ final class Lookout {
     for (var answer : answers.values()) {
       var server = answer.server;
       var response = answer.response();
+      if (response != null && hasLeftOurCell(response)) {
+        leave("this cell has been restored as another, which " + server + " has found");
+        return;
+      }
       String id = response == null ? null : otherCellAt(server, response);
       if (id == null) {
         suspects.remove(server);
         server.isCleared = response != null && (response.status() == 421 || servers.cellId().equals(response.headers().get(Outcome.CELL_ID)));
       } else if (hasMaster(server, id)) {
-        leave(server, id);
+        leave("this cell has been restored as " + id + ", at " + server);
       } else {
         suspects.add(server);
         lookSoon();
@@ -144,8 +154,8 @@ final class Lookout {
     return Greetings.askOne(servers, server, servers.get(path, wanted), Clock.SYSTEM.steady() + GREETING_TIME);
   }
 
-  private void leave(Server server, String id) {
-    replaced = new BastionException(Kind.INVALID, "this cell has been restored as " + id + ", at " + server + "; connect again");
+  private void leave(String why) {
+    replaced = new BastionException(Kind.INVALID, why + "; connect again");
     onReplaced.run();
     Threads.log(Level.ERROR, replaced.getMessage());
   }

@@ -67,6 +67,9 @@ record Outcome(Server server, Verdict verdict, Moment sent, String cellId, Json 
   private static Outcome ofResponse(Servers servers, Exchange exchange) {
     var server = exchange.server;
     var response = exchange.response();
+    if (servers.lookout.hasLeftOurCell(response)) {
+      servers.lookout.suspect(server);
+    }
     String id = response.headers().get(CELL_ID);
     if (NO_CELL.equals(id)) {
       return failure(server, Verdict.FAILED, Kind.UNAVAILABLE, "it cannot say of which cell it is");
