@@ -91,9 +91,10 @@ type History struct {
 	erased   int           // so many of the purges are done, and on the disk
 	floor    pb.Position   // it has let go of all through this, and does not want it again
 	searches []search      // for the holes
-	acts     []loggedAct   // the last few
-	unlogged []*pb.Act     // those that this replica has yet to have logged
-	damaged  []uint64      // the ids of segments that could not be read
+	mending  mending
+	acts     []loggedAct // the last few
+	unlogged []*pb.Act   // those that this replica has yet to have logged
+	damaged  []uint64    // the ids of segments that could not be read
 }
 
 // A snapshot is what the history has at one moment. Nothing in it changes.

@@ -47,25 +47,6 @@ func TestKnownIssueWhatEachReplicaHasKeptOfTrimmedRevisionsIsNotJoined(t *testin
 	})
 }
 
-func TestKnownIssueAMemberMayLeaveWithWhatTheOthersHaveTrimmed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := newRig(t, 2, Config{})
-		r.save(put("/a", "v"), put("/b", "v"))
-		leaver, stayer := r.members[0], r.members[1]
-		leaver.stop()
-		stayer.stop()
-		stayer.trim("/a")
-		stayer.start()
-		r.save()
-		knownbug.Expect(t, func() error {
-			if !stayer.needs(leaver.name) {
-				return errors.New("it says that it needs nothing of the only replica that has /a's event")
-			}
-			return nil
-		})
-	})
-}
-
 func TestKnownIssueAPurgeThatEveryPeerHasForgottenIsNotObeyed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t, 2, Config{})

@@ -147,14 +147,20 @@ func (h *History) status(ctx context.Context, revision uint64) *pb.HistoryReply 
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	reply, holes := &pb.HistoryReply{IsCopying: h.isCopying(peers)}, h.files.holes(h.floor)
-	if !hasCaughtUp || len(holes) > 0 {
+	trimmed := h.mendable(h.files)
+	if revision != 0 && len(trimmed) > 0 { // a removal may be waiting
+		h.mending.isAwaited = true
+		h.wakeKeeper()
+	}
+	if !hasCaughtUp || len(holes)+len(trimmed) > 0 {
 		reply.Sources = &pb.HistorySources{}
 	}
-	if !hasCaughtUp || len(holes) == 0 {
+	if !hasCaughtUp || reply.Sources == nil {
 		return reply
 	}
 	for _, peer := range peers {
-		isExhausted, isSilent := true, true
+		isExhausted := h.mending.lacksAll(peer.Name, trimmed) // mutant:H1-leaves-with-trimmed
+		isSilent := isExhausted || h.mending.peers[peer.Name].isSilent()
 		for _, hole := range holes {
 			said := h.searchOf(hole).peers[peer.Name]
 			isExhausted = isExhausted && said.lacks

@@ -108,3 +108,55 @@ func TestAPurgeHoldsAtAReplicaThatCannotCopyItsEvent(t *testing.T) {
 		}
 	})
 }
+
+// trimmedRig returns one in which the second member has trimmed an event, and both are down.
+func trimmedRig(t *testing.T) (r *rig, leaver, stayer *member) {
+	r = newRig(t, 2, Config{})
+	r.save(put("/a", "v"), put("/b", strings.Repeat("v", 200<<10)), put("/b", "w"))
+	leaver, stayer = r.members[0], r.members[1]
+	leaver.stop()
+	stayer.stop()
+	stayer.trim("/a")
+	return r, leaver, stayer
+}
+
+func TestAMemberIsNeededUntilTheOthersHaveTakenBackWhatTheyTrimmed(t *testing.T) {
+	for _, bytesPerSecond := range []int{0, 50 << 10} {
+		synctest.Test(t, func(t *testing.T) {
+			r, leaver, stayer := trimmedRig(t)
+			stayer.bytesPerSecond = bytesPerSecond
+			stayer.start()
+			for _, wait := range []time.Duration{beat, 30 * silentAfter} { // its attempts are then far apart
+				r.idle(wait)
+				sources := stayer.Serve(t.Context(), &pb.HistoryCall{Status: true}).Sources
+				if isSilent := slices.Contains(sources.GetSilent(), leaver.name); isSilent != (wait > silentAfter) || len(sources.GetExhausted()) > 0 || sources == nil {
+					t.Fatalf("after %v it says %v of the only replica that has /a's event", wait, sources)
+				}
+			}
+			leaver.start()
+			for began := time.Now(); stayer.needs(leaver.name); r.idle(beat) {
+				if time.Since(began) > 3*retryLost {
+					t.Fatal("it has not taken the event back")
+				}
+			}
+			leaver.stop()
+			wantCounts(t, stayer, "/", counts{pb.HistoryEvent_PUT: 3})
+		})
+	}
+}
+
+func TestAMemberThatHasTrimmedAsMuchIsNotNeeded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, leaver, stayer := trimmedRig(t)
+		leaver.trim("/a")
+		leaver.start()
+		stayer.start()
+		r.idle(2 * beat)
+		leaver.stop()
+		for range 3 {
+			if r.idle(2 * retryLost); stayer.needs(leaver.name) {
+				t.Fatal("it waits for what nobody has")
+			}
+		}
+	})
+}
