@@ -97,6 +97,9 @@ func (n *Node) install(now clock.Instant, e, next consensus.Entry) (in installat
 		return in
 	}
 	in.rose = in.batch.Version > n.state.Version()
+	if n.cfg.ThinEvents != nil {
+		n.state.ThinEventsIfFull(n.cfg.ThinEvents)
+	}
 	n.state.NoteEventsOf(e.Index)
 	if n.master == nil && next.Altered == nil {
 		n.startDecoding(next)

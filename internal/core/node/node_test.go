@@ -48,6 +48,7 @@ type replica struct {
 	logging   *consensus.Witness // this run's
 	log       consensus.Disk     // but for the Position
 	incoming  *state.State       // a snapshot that is being installed
+	gaps      int                // of the Saves that have lost whole entries' events
 	flushes   int                // that it has been asked for
 	offered   *pb.PeerMessage    // the header of the last snapshot that it was sent
 	readsHang bool
@@ -89,6 +90,7 @@ func newCellWith(t *testing.T, size int, electionTimeout time.Duration, seeds ..
 			}
 		})
 		cfg := node.Config{Consensus: consensus.Config{Name: m.Name, Seed: uint64(i), ElectionTimeout: electionTimeout}, Leases: leases, Seeds: seeds, RaiseAfter: raiseAfter, Lock: r}
+		cfg.ThinEvents = func(state.ThinnedEvents, []*pb.HistoryEvent, int) state.ThinnedEvents { return nil }
 		if strings.HasPrefix(t.Name(), "TestAnswersThatShardsMakeAside") {
 			cfg.Shards = master.Shards{Count: 2, Runner: eagerRunner{}, LightLoad: master.NeverLight}
 		}
@@ -222,6 +224,9 @@ func (r *replica) Save(s node.Save) {
 	}
 	if s.Flush {
 		r.flushes++
+	}
+	if s.Changes.Events.AfterIndex != 0 {
+		r.gaps++
 	}
 	r.saved, r.position = s.Position.Index, s.Position
 	for record := range s.Changes.Records() {

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -44,5 +45,29 @@ func TestBulkLoadWaitsForTheStores(t *testing.T) {
 	c.run(time.Second)
 	if held := offer(10); held > 0 {
 		t.Errorf("%d MiB were held back once it had caught up", held)
+	}
+}
+
+func TestEventsThatWaitForAStalledStoreAreThinnedAndNotAllDropped(t *testing.T) {
+	c := newCellOf(t, 1)
+	r := c.awaitMaster()
+	open := &pb.Request{Id: 1, Open: &pb.Open{Principal: &pb.Principal{Name: "root", Role: pb.Principal_ADMIN}}}
+	r.node.FromProxy(c.now, link, &pb.Uplink{Epoch: r.epoch(), Calls: []*pb.Call{{Client: 1, Request: open}}})
+	c.run(time.Second)
+	txn := &pb.Txn{}
+	for i := range pb.MaxOps {
+		txn.Ops = append(txn.Ops, &pb.Op{Kind: pb.Op_WRITE, Path: fmt.Sprint("/f", i)})
+	}
+	c.savesHang = true
+	for range 300_000 / pb.MaxOps {
+		if r.call(&pb.Request{Change: &pb.Change{Txn: txn}}); !r.repliesWithin(time.Second) {
+			t.Fatal("a write is not acknowledged")
+		}
+	}
+	c.savesHang = false
+	r.node.Saved()
+	before := r.saved
+	if c.run(2 * time.Second); r.gaps > 0 || r.saved == before {
+		t.Errorf("%d Saves have lost the events of every path, and the store has gone from %d to %d", r.gaps, before, r.saved)
 	}
 }

@@ -23,7 +23,7 @@ const ActVersion = 8
 const LastReadersVersion = 9
 
 const (
-	// maxUntakenEvents bounds the memory that events take while saves are held up. The older ones then become a gap.
+	// maxUntakenEvents bounds the memory that events take while saves are held up. The older ones are then thinned, or else become a gap.
 	maxUntakenEvents = 1 << 18
 	// A node whose readers take more to describe, as a long ZooKeeper ACL does, has UnknownReaders.
 	maxEventReaders = 1 << 10
@@ -42,7 +42,15 @@ type Events struct {
 	Revision, LastRevision uint64
 	// AfterIndex is zero unless the events of the earlier entries were dropped.
 	AfterIndex uint64
+	// Earlier, unless it is nil, has what is left of the events that came before List.
+	Earlier ThinnedEvents
 }
+
+// ThinnedEvents returns the events that were kept, and says which paths have lost some. It may have to wait for them.
+type ThinnedEvents func() ([]*pb.HistoryEvent, []*pb.HistoryBlock_Trim)
+
+// An EventThinner takes over some events, after those of an earlier call or nil, and keeps about so many of them all.
+type EventThinner func(earlier ThinnedEvents, events []*pb.HistoryEvent, most int) ThinnedEvents
 
 // ContentsKey returns that of the record with a file's contents.
 func ContentsKey(path string) string { return contentsKey(path) }
@@ -77,8 +85,18 @@ func (s *State) NoteEventsOf(index uint64) {
 	l.next = pb.FirstNumberIn(index)
 }
 
-// HasManyUntakenEvents reports whether the changes must be taken soon, or else every path's history will have a gap.
-func (s *State) HasManyUntakenEvents() bool { return len(s.events.List) >= maxUntakenEvents/2 }
+// ThinEventsIfFull gives the events to a thinner, if NoteEventsOf would otherwise drop them all.
+func (s *State) ThinEventsIfFull(thin EventThinner) {
+	if l := &s.events; len(l.List) >= maxUntakenEvents {
+		l.Earlier = thin(l.Earlier, l.List, maxUntakenEvents/4)
+		l.List = nil
+	}
+}
+
+// HasManyUntakenEvents reports whether the changes must be taken soon, or else the history will lose some.
+func (s *State) HasManyUntakenEvents() bool {
+	return len(s.events.List) >= maxUntakenEvents/2 || s.events.Earlier != nil
+}
 
 func (l *eventLog) take() Events {
 	taken := l.Events

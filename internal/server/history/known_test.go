@@ -9,7 +9,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
@@ -66,23 +65,5 @@ func TestKnownIssueAPurgeThatEveryPeerHasForgottenIsNotObeyed(t *testing.T) {
 			}
 			return nil
 		})
-	})
-}
-
-func TestKnownIssueASaveOfTooManyEventsLeavesAHole(t *testing.T) {
-	st := state.New()
-	for index := uint64(1); index < 700; index++ {
-		b := &pb.Batch{}
-		for range 400 {
-			b.Commands = append(b.Commands, &pb.Command{Act: &pb.Act{Id: 1}})
-		}
-		st.NoteEventsOf(index)
-		st.Apply(0, b)
-	}
-	knownbug.Expect(t, func() error {
-		if events := st.TakeChanges().Events; events.AfterIndex != 0 {
-			return fmt.Errorf("the events through entry %d have gone, at every path", events.AfterIndex)
-		}
-		return nil
 	})
 }

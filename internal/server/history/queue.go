@@ -7,6 +7,7 @@ import (
 	"errors"
 	"slices"
 	"sort"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -57,27 +58,52 @@ type chunk struct {
 	written chan struct{} // nil unless the Save is a flush
 }
 
-// thin drops the events of the paths that have more than their shares of it.
+// Thin is a state.EventThinner. It works on a goroutine of its own, and waits only if the earlier one has yet to finish.
+func Thin(earlier state.ThinnedEvents, events []*pb.HistoryEvent, most int) state.ThinnedEvents {
+	c := &chunk{events: events}
+	c.prepend(earlier)
+	var thinning sync.WaitGroup
+	thinning.Go(func() { c.thinTo(int64(most), func(*pb.HistoryEvent) int { return 1 }) })
+	return func() ([]*pb.HistoryEvent, []*pb.HistoryBlock_Trim) {
+		thinning.Wait()
+		return c.events, c.trims.list()
+	}
+}
+
+// prepend takes events that may be nil.
+func (c *chunk) prepend(earlier state.ThinnedEvents) {
+	if earlier != nil {
+		kept, trims := earlier()
+		c.events, c.trims = slices.Concat(kept, c.events), newTrimSet(trims)
+	}
+}
+
 func (c *chunk) thin() {
+	c.thinTo(thinBytes, func(e *pb.HistoryEvent) int { return eventBytes + int(e.Old.GetSize()) })
+}
+
+// thinTo drops the events of the paths that have more than their shares of some room.
+func (c *chunk) thinTo(room int64, weight func(*pb.HistoryEvent) int) {
 	var u usage
-	weight := func(e *pb.HistoryEvent) int { return eventBytes + int(e.Old.GetSize()) }
 	for _, e := range c.events {
 		u.add(e.Path, weight(e))
 	}
-	if u.root.bytes <= thinBytes || c.trims != nil {
+	if u.root.bytes <= room {
 		return
 	}
-	u.root.divide(thinBytes)
-	c.trims = trimSet{}
+	u.root.divide(room)
+	c.trims = newTrimSet(c.trims.list())
+	dropped := newTrimGatherer(c.trims, maxTrimBytes)
 	var kept []*pb.HistoryEvent
 	for _, e := range c.events {
 		if mayBeTrimmed(e.Op) && u.isOver(e.Path) {
-			c.trims.addRecord(&record{op: e.Op, at: e.Position(), path: e.Path})
+			dropped.add(&record{op: e.Op, at: e.Position(), path: e.Path})
 		} else {
 			kept = append(kept, proto.CloneOf(e)) // or it would keep its neighbours in memory
 		}
 	}
 	c.events = kept
+	dropped.finish()
 	c.trims.fit(maxTrimBytes)
 }
 
@@ -105,7 +131,7 @@ func (q *queue) discard() {
 	}
 }
 
-// Record takes a Save's events, before the store has that Save. One goroutine makes all the calls. It does not wait, but briefly for a flush.
+// Record takes a Save's events, before the store has that Save. One goroutine makes all the calls. It does not wait, but briefly for a flush or for Thin.
 func (h *History) Record(s Save) {
 	h.NoteStoreIndex(s.StoreIndex)
 	h.queuedIndex.Store(s.Index)
@@ -116,6 +142,7 @@ func (h *History) Record(s Save) {
 		h.report(errors.New("its disk is too slow"))
 		return
 	}
+	c.prepend(s.Earlier)
 	if h.queue.bytes.Load() > thinAbove { // mutant:H1-thin
 		c.thin()
 	}
