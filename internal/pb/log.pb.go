@@ -1378,9 +1378,10 @@ type NodeRecord struct {
 	// From cell version 5: the times of the entries that made it and last wrote it.
 	Created       uint64  `protobuf:"varint,14,opt,name=created,proto3" json:"created,omitempty"`
 	Modified      uint64  `protobuf:"varint,15,opt,name=modified,proto3" json:"modified,omitempty"`
-	Author        *string `protobuf:"bytes,16,opt,name=author,proto3,oneof" json:"author,omitempty"` // who last wrote it, if that is not the writer that it is charged to
-	Stage         uint64  `protobuf:"fixed64,17,opt,name=stage,proto3" json:"stage,omitempty"`       // from cell version 8, in the root of a staged subtree: see state/staging.go
-	Shrunk        bool    `protobuf:"varint,18,opt,name=shrunk,proto3" json:"shrunk,omitempty"`      // from cell version 9: see state/freeing.go
+	Author        *string `protobuf:"bytes,16,opt,name=author,proto3,oneof" json:"author,omitempty"`                   // who last wrote it, if that is not the writer that it is charged to
+	Stage         uint64  `protobuf:"fixed64,17,opt,name=stage,proto3" json:"stage,omitempty"`                         // from cell version 8, in the root of a staged subtree: see state/staging.go
+	Shrunk        bool    `protobuf:"varint,18,opt,name=shrunk,proto3" json:"shrunk,omitempty"`                        // from cell version 9: see state/freeing.go
+	HasNumber     bool    `protobuf:"varint,19,opt,name=has_number,json=hasNumber,proto3" json:"has_number,omitempty"` // with shrunk: it is a counter, whose value is in listing
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1544,6 +1545,13 @@ func (x *NodeRecord) GetStage() uint64 {
 func (x *NodeRecord) GetShrunk() bool {
 	if x != nil {
 		return x.Shrunk
+	}
+	return false
+}
+
+func (x *NodeRecord) GetHasNumber() bool {
+	if x != nil {
+		return x.HasNumber
 	}
 	return false
 }
@@ -2232,7 +2240,7 @@ const file_log_proto_rawDesc = "" +
 	"\bsessions\x18\x01 \x03(\x06R\bsessions\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\x12\x18\n" +
 	"\anumbers\x18\x03 \x03(\x04R\anumbers\x12\x16\n" +
-	"\x06events\x18\x04 \x01(\fR\x06events\"\xc7\x04\n" +
+	"\x06events\x18\x04 \x01(\fR\x06events\"\xe6\x04\n" +
 	"\n" +
 	"NodeRecord\x12\x10\n" +
 	"\x03dir\x18\x01 \x01(\bR\x03dir\x12\x14\n" +
@@ -2256,7 +2264,9 @@ const file_log_proto_rawDesc = "" +
 	"\bmodified\x18\x0f \x01(\x04R\bmodified\x12\x1b\n" +
 	"\x06author\x18\x10 \x01(\tH\x00R\x06author\x88\x01\x01\x12\x14\n" +
 	"\x05stage\x18\x11 \x01(\x06R\x05stage\x12\x16\n" +
-	"\x06shrunk\x18\x12 \x01(\bR\x06shrunkB\t\n" +
+	"\x06shrunk\x18\x12 \x01(\bR\x06shrunk\x12\x1d\n" +
+	"\n" +
+	"has_number\x18\x13 \x01(\bR\thasNumberB\t\n" +
 	"\a_author\"\x92\x01\n" +
 	"\n" +
 	"LockRecord\x12\x1e\n" +

@@ -13,7 +13,7 @@ contents of up to 256 bytes count in memory where larger ones do not, and the wr
 | how it could overshoot | bound |
 |---|---|
 | the writer's name | none is added: over the cap the file stays with its payer |
-| contents that become small | none is added: over the cap in memory they stay on disk, and the node is marked. A counter of up to 32 bytes stays in memory, uncharged, since an `ADD` needs it. One that is padded to more is judged by the cap: an independent test found that, left on disk, it was "not a counter". |
+| contents that become small | none is added: over the cap in memory they stay on disk, and the node is marked. A counter's [value stays in its node](padded-counter-was-refused-at-the-cap.md), since an `ADD` needs it. |
 | a container's or an imported node's age | 8 bytes a node, once |
 | a multi's results | none is kept: the lane remembers only that the outcome is unknown, which a repeat across a failover is told |
 

@@ -153,6 +153,9 @@ func (d *draft) setACL(op *pb.Op, old *node) *pb.Error {
 	}
 	n := old.clone()
 	n.acl, n.aclGeneration, n.listing = op.Acl, d.revision, d.revision // mutant:A2-setACL
+	if old.hasNumber() {
+		n.listing = old.listing
+	}
 	if sameACL(n.acl, nil) {
 		n.acl = nil
 	}

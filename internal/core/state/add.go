@@ -34,6 +34,8 @@ func (d *draft) numberIn(path string, n *node) (value int64, isNumber bool) {
 	switch {
 	case n == nil:
 		return 0, true
+	case n.hasNumber():
+		return int64(n.listing), true
 	case n.isExternal(): // only some replicas have its contents in memory
 		return 0, false
 	case n.generation != d.revision: // a draft's own contents have no checksum yet

@@ -158,8 +158,8 @@ func (n *node) computeSum(path string) uint64 {
 	if n.stage != 0 {
 		h = h.number(n.stage)
 	}
-	if n.isShrunk() {
-		h = h.flags(true)
+	if n.isShrunk() || n.hasNumber() {
+		h = h.flags(n.isShrunk(), n.hasNumber())
 	}
 	return h.text(n.writer.name).end()
 }

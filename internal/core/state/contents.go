@@ -82,6 +82,7 @@ type cachedContents struct {
 
 func (cs *ContentStore) setContents(n *node, path string, contents []byte) {
 	n.shareContents(contents)
+	n.listing = n.listingVersion() // in place of any number
 	n.count = 0
 	if _, isList := listName(path); len(contents) > cs.limits.Inline && !isList {
 		n.count = uint32(len(contents))

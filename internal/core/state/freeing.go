@@ -14,10 +14,7 @@ import "github.com/tallowmere/bastion/internal/pb"
 // FreeingVersion is the cell version from which no bound on space refuses a change that only frees.
 const FreeingVersion = 9
 
-// maxShrunkCounter is the longest counter that a shrunk node keeps in memory, where an ADD needs it. It is not charged.
-const maxShrunkCounter = 32
-
-// onlyFrees reports whether the draft makes no node, and no node's contents or ACL larger, and brings no longer counter into memory.
+// onlyFrees reports whether the draft makes no node, and no node's contents or ACL larger.
 func (d *draft) onlyFrees() bool {
 	for e := range d.edits.made {
 		if e.next == nil {
@@ -26,16 +23,8 @@ func (d *draft) onlyFrees() bool {
 		if !e.old.sameInstance(e.next) || e.next.size() > e.old.size() || e.next.aclBytes() > e.old.aclBytes() {
 			return false
 		}
-		if e.old.isChargedToDisk() && e.next.size() > maxShrunkCounter && e.next.isCounter() {
-			return false
-		}
 	}
 	return true
-}
-
-func (n *node) isCounter() bool {
-	_, isNumber := pb.ParseCounter(n.contents)
-	return isNumber && !n.isExternal()
 }
 
 func (n *node) aclBytes() int {
@@ -60,21 +49,30 @@ func (d *draft) keepFootprints(over Footprint) {
 	}
 }
 
-// shrunkMark is set in the count of a node whose contents are small, but are reckoned as large ones are.
-// Neither a node nor its item has a byte to spare for that.
-const shrunkMark = 1 << 31
+// These are set in a node's count, since neither a node nor its item has a byte to spare.
+const (
+	// shrunkMark says that the contents are small, but have a record of their own, as large ones do.
+	shrunkMark = 1 << 31
+	// numberMark says that those contents are a counter. An ADD cannot wait for the disk, so its value is
+	// in the node's listing. Of an ordinary file, that otherwise only repeats the aclGeneration.
+	numberMark = 1 << 30
+)
 
 func (n *node) isShrunk() bool  { return n.count&shrunkMark != 0 }
-func (n *node) counted() uint32 { return n.count &^ shrunkMark }
+func (n *node) hasNumber() bool { return n.count&numberMark != 0 }
+func (n *node) counted() uint32 { return n.count &^ (shrunkMark | numberMark) }
 
 // isChargedToDisk reports whether a node's contents are reckoned to have a record of their own.
 func (n *node) isChargedToDisk() bool { return n.size() > inlineBytes || n.isShrunk() }
 
 // keepOnDisk takes a draft's own node, whose contents are new.
 func (n *node) keepOnDisk() {
-	n.count = shrunkMark
-	if !n.isCounter() {
-		n.count |= uint32(len(n.contents))
+	value, isNumber := pb.ParseCounter(n.contents)
+	isNumber = isNumber && !n.isExternal() && !n.isZK() // no other takes an ADD
+	n.count = shrunkMark | uint32(len(n.contents))
+	if isNumber {
+		n.count |= numberMark
+		n.listing = uint64(value)
 	}
 }
 

@@ -134,17 +134,45 @@ func TestContentsThatShrinkOverTheCapStayOutOfMemory(t *testing.T) {
 	if n := put(strings.Repeat("x", inlineBytes)); !n.isExternal() || n.size() != inlineBytes {
 		t.Errorf("the node is %+v", n)
 	}
-	padded := &pb.Op{Kind: pb.Op_WRITE, Path: "/f", Contents: fmt.Appendf(nil, "%40d", 41)}
-	if err := c.native(padded); err == nil {
-		t.Errorf("a counter that must be in memory is %+v", c.tree.get("/f"))
-	}
-	put("41")
-	if err := c.native(&pb.Op{Kind: pb.Op_ADD, Path: "/f", Delta: 1}); err != nil || c.tree.get("/f").contents != "42" {
-		t.Errorf("the counter holds %q: %v", c.tree.get("/f").contents, err)
-	}
 	c.cap = nil
 	if n := put("small"); n.isShrunk() || n.isExternal() {
 		t.Errorf("with room, the node is %+v", n)
+	}
+}
+
+func TestCounterThatShrinksOverTheCapStaysOutOfMemoryAndCounts(t *testing.T) {
+	for contents, want := range map[string]string{
+		"41":                                "42",
+		fmt.Sprintf("%40d", 41):             "42",
+		fmt.Sprintf("%0*d", inlineBytes, 7): "8",
+		strings.Repeat("\t \n", 80) + "-9":  "-8",
+		strings.Repeat(" ", 100):            "1",
+	} {
+		c := newZKCellAt(t, FreeingVersion)
+		do := func(op *pb.Op) *node {
+			t.Helper()
+			op.Path = "/f"
+			if err := c.native(op); err != nil {
+				t.Fatalf("with %q: %v", contents, err)
+			}
+			return c.tree.get("/f")
+		}
+		do(&pb.Op{Kind: pb.Op_WRITE, Contents: make([]byte, inlineBytes+1)})
+		c.cap = &pb.Footprint{Memory: 1}
+		memory := c.Size().Footprint.Memory
+		if n := do(&pb.Op{Kind: pb.Op_WRITE, Contents: []byte(contents)}); !n.isExternal() || n.contents != contents {
+			t.Errorf("the node is %+v", n)
+		}
+		if n := do(&pb.Op{Kind: pb.Op_SET_ACL, Acl: &pb.ACL{}}); n.listingVersion() != n.aclGeneration {
+			t.Errorf("its listing is of version %d, and its ACL of %d", n.listingVersion(), n.aclGeneration)
+		}
+		c.reloadZK(t)
+		if n := do(&pb.Op{Kind: pb.Op_ADD, Delta: 1}); n.contents != want || c.Size().Footprint.Memory > memory {
+			t.Errorf("%q and 1 make %q, in %d bytes more", contents, n.contents, c.Size().Footprint.Memory-memory)
+		}
+		if n := do(&pb.Op{Kind: pb.Op_WRITE, Contents: []byte("x")}); n.hasNumber() || n.listing != n.aclGeneration {
+			t.Errorf("with no number, the node is %+v", n)
+		}
 	}
 }
 

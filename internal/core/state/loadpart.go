@@ -163,6 +163,9 @@ func nodeOf(r *pb.NodeRecord, accounts *AccountTable) node {
 	if r.Shrunk {
 		n.count |= shrunkMark
 	}
+	if r.HasNumber {
+		n.count |= numberMark
+	}
 	if r.Author != nil {
 		n.author = accounts.account(*r.Author)
 	}

@@ -17,7 +17,7 @@ const rootRevision = 1
 type node struct {
 	dir    bool
 	seal   seal     // set as it enters the tree
-	count  uint32   // of a directory's children, or of the bytes of contents that have a record of their own; with shrunkMark
+	count  uint32   // of a directory's children, or of the bytes of contents that have a record of their own; with the marks of freeing.go
 	owner  uint64   // the token of an ephemeral file's session
 	acl    *pb.ACL  // shared with other nodes; nil if all its names are empty
 	writer *account // which it is charged to
@@ -28,7 +28,7 @@ type node struct {
 	generation    uint64
 	aclGeneration uint64
 
-	listing uint64 // when a child last came or went, or the ACL was set
+	listing uint64 // when a child last came or went, or the ACL was set; but see numberMark
 	zk      *znode // nil unless it is a ZooKeeper node
 	stage   uint64 // in the root of a staged subtree, its import's number
 
@@ -52,6 +52,9 @@ func (n *node) version() uint64 {
 func (n *node) listingVersion() uint64 {
 	if n == nil {
 		return 0
+	}
+	if n.hasNumber() {
+		return n.aclGeneration
 	}
 	return n.listing
 }
@@ -187,7 +190,7 @@ func (n *node) recordIn(r *pb.NodeRecord) *pb.NodeRecord {
 	*r = pb.NodeRecord{
 		Dir: n.dir, Owner: n.owner, Instance: n.instance, Generation: n.generation, AclGeneration: n.aclGeneration,
 		Listing: n.listing, Checksum: n.checksum, Acl: n.acl, Writer: n.writer.name,
-		Created: uint64(n.created), Modified: uint64(n.modified), Stage: n.stage, Shrunk: n.isShrunk(),
+		Created: uint64(n.created), Modified: uint64(n.modified), Stage: n.stage, Shrunk: n.isShrunk(), HasNumber: n.hasNumber(),
 	}
 	if n.author != nil {
 		r.Author = &n.author.name
