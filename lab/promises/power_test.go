@@ -92,6 +92,37 @@ func TestPowerCutsAreNotRiskedOnAFileSystemWithoutAJournal(t *testing.T) {
 	wantRefused("serve")
 }
 
+func TestPowerCutsAreNotRiskedInAnOverlayWithoutAJournal(t *testing.T) {
+	if *powerRounds == 0 {
+		t.Skip("this mounts file systems: run make power-test")
+	}
+	c := planCell(t, setup{})
+	r := c.replicas[0]
+	for _, layer := range []struct {
+		journal    string
+		isHidden   bool // as it is from inside a container
+		exitStatus int
+	}{{"^has_journal", false, 2}, {"^has_journal", true, 2}, {"has_journal", false, 0}} {
+		d, merged := newDisk(t, filepath.Join(t.TempDir(), "disk"), "-O", layer.journal), t.TempDir()
+		layers := filepath.Join(d.dir, "layers")
+		for _, name := range []string{"lower", "upper", "work"} {
+			must(t, os.MkdirAll(filepath.Join(layers, name), 0o700))
+		}
+		if err := unix.Mount("overlay", merged, "overlay", 0, fmt.Sprintf("lowerdir=%[1]s/lower,upperdir=%[1]s/upper,workdir=%[1]s/work", layers)); err != nil {
+			t.Skip("this machine does not permit overlays:", err)
+		}
+		t.Cleanup(func() { must(t, unix.Unmount(merged, unix.MNT_DETACH)) })
+		if layer.isHidden {
+			must(t, os.Rename(layers, layers+".hidden"))
+		}
+		r.data = filepath.Join(merged, "data")
+		out := command(t, slices.Concat([]string{"init", "--allow-no-journal=false"}, c.identity(r))...).exits(t, layer.exitStatus)
+		if layer.exitStatus != 0 && !strings.Contains(out.stderr, "in an overlay") {
+			t.Errorf("over %+v, init says %q", layer, out.stderr)
+		}
+	}
+}
+
 func TestPowerCutsLeaveAFileSystemWithoutAJournalUntouchedUntilItIsChecked(t *testing.T) {
 	if *powerRounds == 0 {
 		t.Skip("this mounts file systems: run make power-test")

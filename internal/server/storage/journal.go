@@ -25,6 +25,9 @@ func CheckJournal(dir string) error {
 		if isExt4WithoutJournal(path) {
 			return fmt.Errorf("%s is on %w, or /sys does not show that it has one", path, ErrNoJournal)
 		}
+		if err := checkOverlay(path); err != nil {
+			return err
+		}
 	}
 	return nil
 }

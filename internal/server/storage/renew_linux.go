@@ -42,17 +42,18 @@ func hasJournal(path string) bool {
 	return false
 }
 
-// ext4HasJournal asks for the id of the thread that writes the journal. Without one the kernel says "<none>".
 func ext4HasJournal(path string) bool {
 	var stat unix.Stat_t
 	if unix.Stat(path, &stat) != nil {
 		return false
 	}
 	device, err := os.Readlink(fmt.Sprintf("/sys/dev/block/%d:%d", unix.Major(stat.Dev), unix.Minor(stat.Dev)))
-	if err != nil {
-		return false
-	}
-	thread, _ := os.ReadFile(filepath.Join("/sys/fs/ext4", filepath.Base(device), "journal_task"))
-	_, err = strconv.Atoi(strings.TrimSpace(string(thread)))
+	return err == nil && deviceHasJournal(filepath.Base(device))
+}
+
+// deviceHasJournal asks for the id of the thread that writes the journal. Without one the kernel says "<none>".
+func deviceHasJournal(name string) bool {
+	thread, _ := os.ReadFile(filepath.Join("/sys/fs/ext4", name, "journal_task"))
+	_, err := strconv.Atoi(strings.TrimSpace(string(thread)))
 	return err == nil
 }
