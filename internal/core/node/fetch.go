@@ -28,6 +28,9 @@ type Fetch struct {
 	isDisowned bool // it was for an earlier state
 }
 
+// IsScrub reports whether it is a step of the scrub, for which no read waits.
+func (f *Fetch) IsScrub() bool { return f.asked == nil }
+
 // A fetcher keeps track of the Fetches that are under way, and paces the scrub. That finds
 // contents that have rotted before anybody needs them, while the others still have theirs.
 type fetcher struct {

@@ -36,6 +36,9 @@ func (f *Fetch) SetFound(value []byte) {
 	f.isSound = IDOfContents(value) == f.expected // mutant:S1-Verify
 }
 
+// IsSound reports whether that value is the contents that it is for.
+func (f *Fetch) IsSound() bool { return f.isSound }
+
 // Found returns that value.
 func (f *Fetch) Found() []byte { return f.found }
 

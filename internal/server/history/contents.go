@@ -18,8 +18,11 @@ func needsStore(e *pb.HistoryEvent) bool {
 	return e.Old.GetHasContents() && len(e.Old.Contents) < int(e.Old.Size)
 }
 
-// A contentsReader reads old contents in the store's order. Neighbours then share its filters, indexes and blocks, which
-// a large store's cache is too small to keep from one read to the next otherwise. journal/follower-cpu.md has the measurements.
+func isOld(e *pb.HistoryEvent, contents []byte) bool {
+	return len(contents) == int(e.Old.Size) && xxhash.Sum64(contents) == e.Old.Checksum
+}
+
+// A contentsReader reads old contents from the store, into memory that it uses again.
 type contentsReader struct {
 	wanted []*pb.HistoryEvent
 	buffer []byte
@@ -49,15 +52,21 @@ func (cr *contentsReader) readFirst(store Store, events []*pb.HistoryEvent) (n i
 			size += int(e.Old.Size)
 		}
 	}
-	slices.SortFunc(cr.wanted, func(a, b *pb.HistoryEvent) int { return strings.Compare(a.Path, b.Path) })
 	cr.buffer = slices.Grow(cr.buffer[:0], size)
+	room, unplaced := cr.buffer[:size], cr.wanted[:0]
 	for _, e := range cr.wanted {
-		contents, err := store.Get(state.ContentsKey(e.Path))
-		e.Old.HasContents = err == nil && xxhash.Sum64(contents) == e.Old.Checksum
-		if e.Old.HasContents {
-			start := len(cr.buffer)
-			cr.buffer = append(cr.buffer, contents...)
-			e.Old.Contents = cr.buffer[start:]
+		e.Old.Contents, room = room[:e.Old.Size], room[e.Old.Size:]
+		if !store.ReadPlaced(state.ContentsKey(e.Path), e.Old.Contents) || !isOld(e, e.Old.Contents) {
+			unplaced = append(unplaced, e)
+		}
+	}
+	// Neighbours share the store's filters, indexes and blocks. journal/follower-cpu.md has the measurements.
+	slices.SortFunc(unplaced, func(a, b *pb.HistoryEvent) int { return strings.Compare(a.Path, b.Path) })
+	for _, e := range unplaced {
+		if contents, err := store.Get(state.ContentsKey(e.Path)); err == nil && isOld(e, contents) {
+			copy(e.Old.Contents, contents)
+		} else {
+			e.Old.HasContents, e.Old.Contents = false, nil
 		}
 	}
 	clear(cr.wanted)

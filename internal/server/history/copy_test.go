@@ -183,8 +183,9 @@ func TestAnAnswerWaitsForWhatTheMasterHasAcknowledged(t *testing.T) {
 // A heldStore answers once for each token, and always once it is closed.
 type heldStore chan struct{}
 
-func (s heldStore) Get(string) ([]byte, error) { <-s; return nil, nil }
-func (s heldStore) Close() error               { return nil }
+func (s heldStore) ReadPlaced(string, []byte) bool { return false }
+func (s heldStore) Get(string) ([]byte, error)     { <-s; return nil, nil }
+func (s heldStore) Close() error                   { return nil }
 
 func TestAnAnswerWaitsForTheRestOfTheLastEntry(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

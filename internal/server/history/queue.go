@@ -35,6 +35,8 @@ const (
 type Store interface {
 	// Get returns a record's value, or nil, which is good until the next call.
 	Get(key string) ([]byte, error)
+	// ReadPlaced is quicker, and reports whether it has filled a slice of the value's size. It may give wrong bytes.
+	ReadPlaced(key string, into []byte) bool
 	Close() error
 }
 

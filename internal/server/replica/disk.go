@@ -2,11 +2,13 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/consensus"
 	"github.com/tallowmere/bastion/internal/core/node"
+	"github.com/tallowmere/bastion/internal/core/state"
 )
 
 // writeLog commits in groups: one sync serves every Write that arrived during
@@ -72,17 +74,37 @@ func (r *Replica) writeStore() {
 
 // fetch reports through the urgent queue: the reads that wait have had their turn once.
 func (r *Replica) fetch(f *node.Fetch) {
-	keys := make([]string, len(f.Files))
-	for i, file := range f.Files {
-		keys[i] = file.Key()
+	files := f.Files
+	if !f.IsScrub() { // that must find whatever a search would meet
+		files = slices.DeleteFunc(slices.Clone(files), r.disk.fetchPlaced)
 	}
-	found, err := r.disk.store.GetAll(keys)
-	if err != nil {
+	if err := r.disk.search(files); err != nil {
 		r.stop(fmt.Errorf("cannot read the store in %s: %w", r.cfg.Dir, err))
 		return
 	}
-	for i, file := range f.Files {
-		file.SetFound(found[i])
-	}
 	r.inputs.postUrgent(func(now clock.Instant) { r.node.Fetched(now, f) })
+}
+
+// fetchPlaced reports whether it has found a file's contents without a search.
+func (d *disk) fetchPlaced(file *state.Fetch) bool {
+	contents := make([]byte, file.Size())
+	if d.store.ReadPlaced(file.Key(), contents) {
+		file.SetFound(contents)
+	}
+	return file.IsSound()
+}
+
+func (d *disk) search(files []*state.Fetch) error {
+	if len(files) == 0 {
+		return nil
+	}
+	keys := make([]string, len(files))
+	for i, file := range files {
+		keys[i] = file.Key()
+	}
+	found, err := d.store.GetAll(keys)
+	for i, value := range found {
+		files[i].SetFound(value)
+	}
+	return err
 }

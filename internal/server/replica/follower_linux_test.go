@@ -95,7 +95,7 @@ func startFollower(b *testing.B) *follower {
 	f := &follower{b: b, saves: make(chan func(), 1), saved: make(chan struct{}, 1)}
 	f.state = state.NewWith(state.ContentsLimits{Inline: state.DefaultContentsLimits.Inline, Recent: 64 << 20, Changes: 64 << 20})
 	path := b.TempDir()
-	dir, err := storage.OpenDir(path, storage.Identity{Cell: "cell", Replica: "a"}, storage.Options{})
+	dir, err := storage.OpenDir(path, storage.Identity{Cell: "cell", Replica: "a"}, storage.Options{PlacedFrom: state.FirstContentsKey})
 	f.check(err)
 	f.check(dir.Format())
 	f.store, err = dir.OpenStore(0)
@@ -257,6 +257,14 @@ func (f *follower) overwrite(m *entryMaker, sets []fileSet) (changes int, making
 	return changes, making
 }
 
+func (f *follower) readPlaced(file *state.Fetch) bool {
+	contents := make([]byte, file.Size())
+	if f.store.ReadPlaced(file.Key(), contents) {
+		file.SetFound(contents)
+	}
+	return file.IsSound()
+}
+
 func clockTime(clock int32) time.Duration {
 	var now unix.Timespec
 	_ = unix.ClockGettime(clock, &now) // which fails only for a wrong argument
@@ -314,12 +322,16 @@ func BenchmarkFollower(b *testing.B) {
 			for range tries {
 				set := sets[len(sets)-1]
 				if path := set.path(m.draw(set.count**followedScale, 0.5)); f.state.Contents.IsSpilled(path) {
-					keys = append(keys, state.ContentsKey(path))
+					found++
+					if file := f.state.Contents.Fetch(path); !f.readPlaced(file) {
+						keys = append(keys, file.Key())
+					}
 				}
 			}
-			_, err := f.store.GetAll(keys)
-			f.check(err)
-			found += len(keys)
+			if len(keys) > 0 {
+				_, err := f.store.GetAll(keys)
+				f.check(err)
+			}
 		}
 		return found, 0
 	})

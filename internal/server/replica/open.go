@@ -27,6 +27,7 @@ func lockDisk(cfg Config) (*disk, error) {
 	if cfg.standby {
 		opts = storage.InMemory()
 	}
+	opts.PlacedFrom = state.FirstContentsKey
 	dir, err := storage.OpenDir(cfg.Dir, storage.Identity{Cell: cfg.Cell, Replica: cfg.Name}, opts)
 	if err != nil {
 		return nil, err

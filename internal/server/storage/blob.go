@@ -22,13 +22,16 @@ import (
 
 const blobSuffix = ".blob"
 
+// minBlobValue covers all contents that have a record of their own, so that their keys lie close.
+const minBlobValue = 257
+
 // soonerDepth takes the place of the policy's while many values are old.
 const soonerDepth = 24
 
 func blobPolicy() pebble.ValueSeparationPolicy {
 	return pebble.ValueSeparationPolicy{
 		Enabled:     true,
-		MinimumSize: 257, // all contents that have a record of their own, so that their keys lie close
+		MinimumSize: minBlobValue,
 		// No blob file is rewritten on its own. Space comes back when a compaction
 		// finds a table's values spread over this many files, and gathers them.
 		TargetGarbageRatio:    1,

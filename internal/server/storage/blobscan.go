@@ -81,37 +81,51 @@ func scanWindow(window []byte, visit func([]byte)) {
 	}
 }
 
-// parseValueBlock returns the values of the block with which b begins, and its size, or nothing if no sound one does.
-// Pebble's own decoder checks no bounds, and b may be the contents of any client's file.
-func parseValueBlock(b []byte) (values [][]byte, size int) {
+// A valueHeader is the start of a block, as far as its values.
+type valueHeader struct {
+	bytes       []byte
+	rows, width int
+}
+
+// mostHeaderBytes bounds the header of a block of some size.
+func mostHeaderBytes(blockBytes int) int { return widthAt + 4*(blockBytes/minBlobValue+2) }
+
+// parseValueHeader checks bounds, which Pebble's own decoder does not, since b may be the contents of any client's file.
+func parseValueHeader(b []byte) (h valueHeader, ok bool) {
 	if len(b) <= widthAt || !bytes.HasPrefix(b[columnAt:], valueColumn) {
-		return nil, 0
+		return h, false
 	}
-	rows, width := int(le.Uint32(b[rowsAt:])), int(b[widthAt])
-	if width != 2 && width != 4 { // a value has over 255 bytes
-		return nil, 0
+	h = valueHeader{b, int(le.Uint32(b[rowsAt:])), int(b[widthAt])}
+	return h, (h.width == 2 || h.width == 4) && h.valuesAt() <= len(b) // a value has over 255 bytes
+}
+
+func (h valueHeader) offsetsAt() int { return widthAt + h.width } // the next multiple of the width
+func (h valueHeader) valuesAt() int  { return h.offsetsAt() + (h.rows+1)*h.width }
+
+// offset returns where in the block a value begins, or where the last ends.
+func (h valueHeader) offset(row int) int {
+	if h.width == 2 {
+		return h.valuesAt() + int(le.Uint16(h.bytes[h.offsetsAt()+2*row:]))
 	}
-	offsetsAt := widthAt + width // the next multiple of the width
-	valuesAt := offsetsAt + (rows+1)*width
-	if valuesAt > len(b) {
+	return h.valuesAt() + int(le.Uint32(h.bytes[h.offsetsAt()+4*row:]))
+}
+
+// parseValueBlock returns the values of the block with which b begins, and its size, or nothing if no sound one does.
+func parseValueBlock(b []byte) (values [][]byte, size int) {
+	h, ok := parseValueHeader(b)
+	if !ok {
 		return nil, 0
-	}
-	offset := func(row int) int {
-		if width == 2 {
-			return valuesAt + int(le.Uint16(b[offsetsAt+2*row:]))
-		}
-		return valuesAt + int(le.Uint32(b[offsetsAt+4*row:]))
 	}
 	const padding = 1
-	size = offset(rows) + padding + block.TrailerLen
+	size = h.offset(h.rows) + padding + block.TrailerLen
 	if size > len(b) || !isSoundBlock(b[:size]) {
 		return nil, 0
 	}
-	for row := range rows {
-		if offset(row) > offset(row+1) || offset(row+1) > size {
+	for row := range h.rows {
+		if h.offset(row) > h.offset(row+1) || h.offset(row+1) > size {
 			return nil, 0
 		}
-		values = append(values, b[offset(row):offset(row+1)])
+		values = append(values, b[h.offset(row):h.offset(row+1)])
 	}
 	return values, size
 }

@@ -1,10 +1,11 @@
 package storage
 
-// A value that is read by its key is seldom read again soon. Pebble would put its block in the cache, which takes longer
-// than the reading, and pushes out the filters and keys that every read needs. So such a value is read here, into
+// A value that has been read is seldom read again soon. Pebble would put its block in the cache, which takes longer
+// than the reading, and pushes out the filters and keys that every read needs. So values are read here, into
 // memory that is used again, from the file as Pebble has it open. journal/follower-cpu.md has the measurements.
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/blob"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
+	"github.com/cockroachdb/pebble/v2/sstable/colblk"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -55,6 +57,29 @@ func (b *lentBlob) Close() error {
 	return b.File.Close()
 }
 
+func (b *lentBlob) readAt(p []byte, offset int64) bool {
+	b.use.RLock()
+	defer b.use.RUnlock()
+	if b.isClosed {
+		return false
+	}
+	_, err := b.ReadAt(p, offset)
+	return err == nil
+}
+
+func (b *lentBlob) blockAt(id blob.BlockID) (at block.Handle, ok bool) {
+	b.use.RLock()
+	defer b.use.RUnlock()
+	if b.isClosed {
+		return at, false
+	}
+	blocks, err := b.blocks()
+	if err != nil || int(id) >= len(blocks) {
+		return at, false
+	}
+	return blocks[id], true
+}
+
 func (b *lentBlob) readIndex() ([]block.Handle, error) {
 	readable, err := sstable.NewSimpleReadable(b.File)
 	if err != nil {
@@ -65,55 +90,86 @@ func (b *lentBlob) readIndex() ([]block.Handle, error) {
 	return r.blocks, err
 }
 
-// A valueReader has the last block that it read.
+// A scan goes through each blob file in order, but through many at once. Pebble would keep the blocks of only five.
+const (
+	maxScannedBlobs = 128
+	// A larger value has its block to itself, so that is not kept.
+	maxKeptValue = blockBytes
+)
+
+// A valueReader has the last block that it read, and in a scan the last of each file.
 type valueReader struct {
-	blob   *lentBlob // nil if it has none
-	block  blob.BlockID
-	buffer []byte
+	last   valueBlock
+	byBlob map[uint64]*valueBlock // nil but in a scan
 	key    []byte
 }
 
+type valueBlock struct {
+	blob   *lentBlob // nil if it has none
+	id     blob.BlockID
+	buffer []byte
+	values colblk.RawBytes
+}
+
 // get returns a record's value or nil, which is good until it or the iterator is next used.
-// It leaves Pebble to open a file, and to say what is wrong with one.
 func (r *valueReader) get(iter *pebble.Iterator, lent *sync.Map, key string) ([]byte, error) {
 	r.key = append(append(r.key[:0], recordPrefix), key...)
 	if !iter.SeekPrefixGE(r.key) {
 		return nil, iter.Error()
 	}
+	return r.value(iter, lent)
+}
+
+// value returns the iterator's. It leaves Pebble to open a file, and to say what is wrong with one.
+func (r *valueReader) value(iter *pebble.Iterator, lent *sync.Map) ([]byte, error) {
 	if id, size := blobOf(iter); id != 0 {
-		at := blob.DecodeHandleSuffix(iter.LazyValue().ValueOrHandle)
-		if b, ok := lent.Load(id); ok && r.read(b.(*lentBlob), at.BlockID) {
-			if values, i := blobValues(r.buffer[:len(r.buffer)-block.TrailerLen]), int(at.ValueID); i < values.Slices() && int64(len(values.At(i))) == size {
-				return values.At(i), nil
-			}
+		at, b := blob.DecodeHandleSuffix(iter.LazyValue().ValueOrHandle), r.blockFor(id, size)
+		if i := int(at.ValueID); b.read(lent, id, at.BlockID) && i < b.values.Slices() && int64(len(b.values.At(i))) == size {
+			return b.values.At(i), nil
 		}
 	}
 	return iter.ValueAndErr()
 }
 
-// read reports whether the buffer has a block. Pebble is never asked to rewrite a file (blob.go), so the numbers of its blocks stand.
-func (r *valueReader) read(b *lentBlob, id blob.BlockID) bool {
-	if r.blob == b && r.block == id {
+func (r *valueReader) blockFor(file uint64, valueSize int64) *valueBlock {
+	if r.byBlob == nil || valueSize > maxKeptValue {
+		return &r.last
+	}
+	if b := r.byBlob[file]; b != nil {
+		return b
+	}
+	b := new(valueBlock)
+	if len(r.byBlob) == maxScannedBlobs {
+		for other := range r.byBlob { // any will do
+			b = r.byBlob[other]
+			delete(r.byBlob, other)
+			break
+		}
+	}
+	r.byBlob[file] = b
+	return b
+}
+
+// read reports whether it has a block. Pebble is never asked to rewrite a file (blob.go), so the numbers of its blocks stand.
+func (v *valueBlock) read(lent *sync.Map, file uint64, id blob.BlockID) bool {
+	found, isOpen := lent.Load(file)
+	if !isOpen {
+		return false
+	}
+	b := found.(*lentBlob)
+	if v.blob == b && v.id == id {
 		return true
 	}
-	r.blob = nil
-	b.use.RLock()
-	defer b.use.RUnlock()
-	if b.isClosed {
+	v.blob = nil
+	at, ok := b.blockAt(id)
+	if !ok {
 		return false
 	}
-	blocks, err := b.blocks()
-	if err != nil || int(id) >= len(blocks) {
+	size := int(at.Length) + block.TrailerLen
+	v.buffer = slices.Grow(v.buffer[:0], size)[:size]
+	if !b.readAt(v.buffer, int64(at.Offset)) || !isSoundBlock(v.buffer) { // mutant:S1-lent
 		return false
 	}
-	size := int(blocks[id].Length) + block.TrailerLen
-	if cap(r.buffer) < size {
-		r.buffer = make([]byte, 2*size)
-	}
-	r.buffer = r.buffer[:size]
-	if _, err := b.ReadAt(r.buffer, int64(blocks[id].Offset)); err != nil || !isSoundBlock(r.buffer) { // mutant:S1-lent
-		return false
-	}
-	r.blob, r.block = b, id
+	v.blob, v.id, v.values = b, id, blobValues(v.buffer[:at.Length])
 	return true
 }

@@ -36,6 +36,8 @@ type database struct {
 	catalog   catalog
 	blocks    blockCache
 	lentBlobs sync.Map // see lendingFS
+	places    placeTable
+	placer    placer
 	fullDisk  *fullDisk
 	live      atomic.Bool // false while it is staged, when it gives way to the others if the disk is full
 
@@ -71,6 +73,10 @@ func openDatabase(dir folder, opts Options, create bool) (*database, error) {
 	opts.FS = gatheringFS{sparingFS{opts.FS}}
 	o := pebbleOptions(opts, db.latch, db.throttleBackground)
 	o.Experimental.ValueSeparationPolicy = db.reclaimer.blobPolicy
+	if !opts.readOnly {
+		db.places.from = opts.PlacedFrom
+	}
+	db.placer.wake = make(chan struct{}, 1)
 	o.ErrorIfExists, o.ErrorIfNotExists = create, !create
 	var err error
 	switch {
@@ -91,6 +97,7 @@ func openDatabase(dir folder, opts Options, create bool) (*database, error) {
 	o.Experimental.CompactionScheduler = &db.scheduler
 	db.options = o.Clone()
 	db.options.EnsureDefaults()
+	db.placer.listen(o.EventListener)
 	o.FS = lendingFS{o.FS, &db.lentBlobs}
 	db.blocks.open(o)
 	defer o.Cache.Unref()
@@ -99,6 +106,7 @@ func openDatabase(dir folder, opts Options, create bool) (*database, error) {
 	}
 	db.users.Store(2) // the caller, and the view below
 	db.flusher.Go(db.flushOnRequest)
+	db.flusher.Go(db.keepPlacing)
 
 	view, err := db.view()
 	if err != nil {
@@ -150,6 +158,8 @@ func (db *database) save(at Position, records []Record) error {
 	}
 	db.committing.Lock()
 	defer db.committing.Unlock()
+	saved, _ := db.progress()
+	db.places.markSave(records, saved.bytes+int64(batch.Len()))
 	return db.commit(batch, at.Index)
 }
 
@@ -218,7 +228,7 @@ func (db *database) sync() error {
 // throttleBackground slows background writing while there is no hurry.
 func (db *database) throttleBackground() {
 	if db.waiters.Load() == 0 {
-		time.Sleep(writeBackPauseAt(int(db.topLevelDepth.Load())))
+		time.Sleep(writeBackPauseAt(max(int(db.topLevelDepth.Load())-gatheredFlushes(db.flushSize), 0)))
 	}
 }
 
@@ -275,6 +285,7 @@ func (db *database) flush() {
 	if !db.hold.active.Load() {
 		db.scheduler.start()
 	}
+	db.placer.add(placeJob{durable: goal.bytes})
 	db.measure()
 	db.mu.Lock()
 	defer db.mu.Unlock()

@@ -58,6 +58,8 @@ type Options struct {
 	SegmentSize int64
 	// FlushSize is how many saved bytes make the Store flush without being asked.
 	FlushSize int64
+	// PlacedFrom is the first key of the records that ReadPlaced can read. If it is empty, none can be.
+	PlacedFrom string
 	// InlineMaintenance makes Log.Sync itself prepare and remove segments, so that
 	// the Log starts no goroutine and a test meets its disk in a fixed order.
 	// That gains repeatable tests, and no speed that was measured. It is off because commits would

@@ -20,12 +20,28 @@ const (
 	writeBackPause = 8 * time.Millisecond
 )
 
-// writeBackPauseAt halves the pause for each so many flushes that await compaction. At a
-// fixed pace they would pile up for as long as a burst lasts, and every read must look through them all.
-func writeBackPauseAt(topLevelDepth int) time.Duration {
-	const halveEvery = 12
-	return writeBackPause >> (topLevelDepth / halveEvery)
+// Each compaction of the top level writes all of the next level's tables again, so many flushes gather first. A search
+// must look through them all, but contents are seldom searched for (places.go). journal/places.md has the measurements.
+const (
+	mostGatheredFlushes = 24
+	// baseLevelFlushes is the size of that next level, with its values.
+	baseLevelFlushes = 32
+)
+
+// gatheredFlushes is fewer for a small disk, which has small flushes, little to write again, and little room for old records.
+func gatheredFlushes(flushSize int64) int {
+	return int(min(max(flushSize>>20, 2), mostGatheredFlushes))
 }
+
+// writeBackPauseAt halves the pause for each so many flushes that are overdue for compaction. At a
+// fixed pace they would pile up for as long as a burst lasts, and every read must look through them all.
+func writeBackPauseAt(overdueFlushes int) time.Duration {
+	const halveEvery = 12
+	return writeBackPause >> (overdueFlushes / halveEvery)
+}
+
+// blockBytes is large, because each block costs a system call to read and a hand-off to write.
+const blockBytes = 16 << 10
 
 // pebbleOptions tunes Pebble for a database that is written all the time and
 // read from end to end or by key. journal/storage.md has the measurements.
@@ -44,6 +60,9 @@ func pebbleOptions(opts Options, latch *failureLatch, pause func()) *pebble.Opti
 		MemTableStopWritesThreshold: math.MaxInt32,
 		L0StopWritesThreshold:       math.MaxInt32,
 
+		L0CompactionThreshold: 2 * gatheredFlushes(opts.FlushSize), // Pebble halves it
+		LBaseMaxBytes:         max(baseLevelFlushes*opts.FlushSize, 64<<20),
+
 		BytesPerSync:           writeBackStep,
 		TargetByteDeletionRate: 64 << 20,
 		MaxManifestFileSize:    max(opts.FlushSize/4, 256<<10),
@@ -55,7 +74,7 @@ func pebbleOptions(opts Options, latch *failureLatch, pause func()) *pebble.Opti
 		},
 	}
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // the other levels follow
-	o.Levels[0].BlockSize = 16 << 10                  // each block costs a system call to read or write
+	o.Levels[0].BlockSize = blockBytes
 	o.TargetFileSizes[0] = 16 << 20
 	// A blob file is as large as its table, and is freed only if there is room for a copy of its live values (relocate.go).
 	o.TargetFileSizes[1] = max(opts.FlushSize, 128<<10)

@@ -17,17 +17,20 @@ type View struct {
 	iter *pebble.Iterator // nil once closed
 
 	values    valueReader
+	horizon   placeHorizon
 	evictions int64 // of the database's Views, before this one was made
 }
 
 // view takes over one of the database's users, which the caller has acquired.
 func (db *database) view() (*View, error) {
+	lastFile := db.places.lastFile.Load()
 	// An iterator is a point in time. Unlike a Pebble snapshot it gives compactions no extra work.
 	iter, err := db.pebble.NewIter(nil)
 	if err != nil {
 		return nil, errors.Join(db.fail(err), db.release())
 	}
 	v := &View{db: db, iter: iter, evictions: db.reclaimer.evictions.Load()}
+	v.horizon = placeHorizon{db.places.lastSave.Load(), lastFile} // if a Save has come between, it leaves out more
 	if err := v.readPosition(); err != nil {
 		return nil, errors.Join(db.fail(err), v.Close())
 	}
@@ -52,11 +55,12 @@ func (v *View) readPosition() error {
 // Scan visits every record in key order, and stops at the first error. The slices
 // are valid only during the visit, and must not be changed.
 func (v *View) Scan(visit func(key, value []byte) error) error {
+	values := valueReader{byBlob: map[uint64]*valueBlock{}}
 	for ok := v.iter.SeekGE([]byte{recordPrefix}); ok; ok = v.iter.Next() {
 		if v.db.reclaimer.evictions.Load() != v.evictions {
 			return ErrViewTooOld
 		}
-		value, err := v.iter.ValueAndErr()
+		value, err := values.value(v.iter, &v.db.lentBlobs)
 		if err != nil || v.db.latch.err() != nil {
 			return v.db.fail(err)
 		}
