@@ -46,6 +46,8 @@ type record struct {
 	size     int    // of the contents
 	offset   int    // likewise, among the block's
 	contents []byte // nil until they are loaded
+
+	leaf *account // set by usage.findLeaves
 }
 
 // recordOf takes an event apart, and so spoils it. The body is in room if it fits.

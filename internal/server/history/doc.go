@@ -10,7 +10,7 @@
 //	copy.go      fills holes from the other replicas, and mend.go takes back what only this one has trimmed
 //	search.go    remembers what each peer has said of each hole, and so which members may be removed
 //	keep.go      holds the files to their age and size, erases what is purged, and merges small files
-//	usage.go     finds the subtrees that are over their share, and trims.go says what they have lost
+//	usage.go     finds the subtrees that are over their share, and trims.go and fit.go say what they have lost
 //	serve.go     takes calls, and has administrators' acts logged, which acts.go keeps until then
 //	purge.go     waits for every replica to erase
 //	query.go     makes a page of events, since.go finds where a time begins, and rights.go says who may see each

@@ -165,7 +165,7 @@ func (k *keeper) sift(f segmentFile, w *segmentWriter, drops func(*record) bool,
 	defer dropped.finish()
 	err = f.eachBlock(anyBlock, func(b *block, records []record) error {
 		w.setTimes(b.Oldest, b.Newest)
-		k.usage.prefetch(records)
+		k.usage.findLeaves(records)
 		kept := 0
 		for i := range records {
 			if r := &records[i]; drops(r) {
@@ -305,7 +305,7 @@ func (k *keeper) countOutlived(segments []*segment) int {
 }
 
 func (k *keeper) dropOldest(ctx context.Context, s *segment) error {
-	if k.counted[s.id] && k.eachRecord(s, func(r *record) { k.usage.remove(r.path, r.weight()) }) != nil {
+	if k.counted[s.id] && k.eachRecord(s, func(r *record) { k.usage.remove(r.leaf, r.weight()) }) != nil {
 		k.forgetUsage()
 	}
 	k.update(func() { k.floor = later(k.floor, s.through) })
@@ -325,7 +325,7 @@ func (k *keeper) eachRecordUntil(s *segment, stride int, isDone func() bool, vis
 			if err != nil {
 				return err
 			}
-			k.usage.prefetch(records)
+			k.usage.findLeaves(records)
 			for i := range records {
 				visit(&records[i])
 			}
@@ -338,7 +338,7 @@ func (k *keeper) eachRecordUntil(s *segment, stride int, isDone func() bool, vis
 func (k *keeper) count(segments []*segment) error {
 	for _, s := range segments {
 		if !k.counted[s.id] {
-			if err := k.eachRecord(s, func(r *record) { k.usage.add(r.path, r.weight()) }); err != nil {
+			if err := k.eachRecord(s, k.usage.addRecord); err != nil {
 				return err
 			}
 			k.counted[s.id] = true
@@ -387,13 +387,13 @@ func (k *keeper) trimOldest(ctx context.Context, segments []*segment, sample int
 	k.passes++
 	target := k.limit.Load() / 4 * 3
 	isOver := func(r *record) bool {
-		return mayBeTrimmed(r.op) && k.usage.isOver(r.path) // mutant:H1-fair
+		return mayBeTrimmed(r.op) && r.leaf.isOver() // mutant:H1-fair
 	}
 	drops := func(r *record) bool {
 		if !isOver(r) {
 			return false
 		}
-		k.usage.remove(r.path, r.weight())
+		k.usage.remove(r.leaf, r.weight())
 		hasTrimmed = true
 		return true
 	}

@@ -285,7 +285,7 @@ func TestUsageIsEmptyOnceAllThatWasAddedIsRemoved(t *testing.T) {
 	var added []string
 	for range 300_000 {
 		if i := dice.IntN(len(added) + 1); i < len(added) && dice.IntN(3) == 0 {
-			u.remove(added[i], len(added[i]))
+			u.remove(u.leafOf(added[i]), len(added[i]))
 			added[i], added = added[len(added)-1], added[:len(added)-1]
 			continue
 		}
@@ -303,10 +303,41 @@ func TestUsageIsEmptyOnceAllThatWasAddedIsRemoved(t *testing.T) {
 		t.Errorf("%d accounts", u.accounts.Len())
 	}
 	for _, path := range added {
-		u.remove(path, len(path))
+		u.remove(u.leafOf(path), len(path))
 	}
 	if u.accounts.Len() != 0 || u.root.bytes != 0 || len(u.root.children) != 0 {
 		t.Errorf("%d accounts and %d bytes are left", u.accounts.Len(), u.root.bytes)
+	}
+}
+
+func (ts trimSet) addRecord(r *record) {
+	t := trimOf(r)
+	ts.add(t.trimmed, t.revisions)
+}
+
+func TestEveryWayToALeafAgrees(t *testing.T) {
+	dice := rand.New(rand.NewPCG(9, 10))
+	var byPath, byLeaf usage
+	var records []record
+	for range 100_000 {
+		path := ""
+		for range 1 + dice.IntN(4) {
+			path += fmt.Sprint("/", dice.IntN(1+dice.IntN(200)))
+		}
+		records = append(records, record{path: path})
+	}
+	for block := range slices.Chunk(records, maxBlockRecords) {
+		byLeaf.findLeaves(block)
+		for i := range block {
+			byLeaf.addRecord(&block[i])
+			byPath.add(block[i].path, block[i].weight())
+		}
+	}
+	byLeaf.findLeaves(records)
+	for _, r := range records {
+		if want := byPath.leafOf(r.path); r.leaf.key != want.key || r.leaf.bytes != want.bytes || r.leaf.parent.bytes != want.parent.bytes {
+			t.Fatalf("%s has the account %+v, want %+v", r.path, r.leaf, want)
+		}
 	}
 }
 

@@ -98,7 +98,7 @@ func (c *chunk) thinTo(room int64, weight func(*pb.HistoryEvent) int) {
 	dropped := newTrimGatherer(c.trims, maxTrimBytes)
 	var kept []*pb.HistoryEvent
 	for _, e := range c.events {
-		if mayBeTrimmed(e.Op) && u.isOver(e.Path) {
+		if mayBeTrimmed(e.Op) && u.leafOf(e.Path).isOver() {
 			dropped.add(&record{op: e.Op, at: e.Position(), path: e.Path})
 		} else {
 			kept = append(kept, proto.CloneOf(e)) // or it would keep its neighbours in memory
@@ -106,7 +106,6 @@ func (c *chunk) thinTo(room int64, weight func(*pb.HistoryEvent) int) {
 	}
 	c.events = kept
 	dropped.finish()
-	c.trims.fit(maxTrimBytes)
 }
 
 func (c *chunk) eventsAfter(at pb.Position) []*pb.HistoryEvent {

@@ -1,10 +1,6 @@
 package history
 
 import (
-	"cmp"
-	"maps"
-	"math"
-	"slices"
 	"strings"
 
 	"github.com/tallowmere/bastion/internal/name"
@@ -27,6 +23,10 @@ type trimmed struct {
 
 type revisions struct{ from, until uint64 }
 
+func (r revisions) union(other revisions) revisions {
+	return revisions{min(r.from, other.from), max(r.until, other.until)}
+}
+
 func newTrimSet(list []*pb.HistoryBlock_Trim) trimSet {
 	ts := trimSet{}
 	ts.addAll(list)
@@ -41,7 +41,7 @@ func (ts trimSet) addAll(list []*pb.HistoryBlock_Trim) {
 
 func (ts trimSet) add(t trimmed, r revisions) {
 	if old, ok := ts[t]; ok {
-		r = revisions{min(r.from, old.from), max(r.until, old.until)}
+		r = r.union(old)
 	}
 	ts[t] = r
 }
@@ -50,60 +50,47 @@ func mayBeTrimmed(op pb.HistoryEvent_Op) bool {
 	return op != pb.HistoryEvent_PURGE && op != pb.HistoryEvent_ADMIN
 }
 
-// addRecord notes that one has been dropped.
-func (ts trimSet) addRecord(r *record) {
-	t := trimmed{strings.Clone(r.path), pb.HistoryBlock_Trim_PATH}
+// trimOf returns what tells that a record has been dropped. It shares the record's path.
+func trimOf(r *record) trim {
+	t := trim{trimmed{r.path, pb.HistoryBlock_Trim_PATH}, revisions{r.at.Revision, r.at.Revision}}
 	if r.op == pb.HistoryEvent_IMPORT {
 		t.scope = pb.HistoryBlock_Trim_IMPORT
 	}
-	ts.add(t, revisions{r.at.Revision, r.at.Revision})
+	return t
 }
 
-// A trimGatherer adds many records to a set. Once that is over its limit, fit will put the crowded
-// directories in place of their files. So it does that at once, which spares an entry for each file of a bulk load.
+// A trimGatherer adds many records to a set. It fits them first, since most would have an entry only to be joined.
 type trimGatherer struct {
-	set  trimSet
-	room int // bytes
-	dirs map[string]*gatheredDir
+	set   trimSet
+	limit int // bytes
+	added trimList
 }
-
-type gatheredDir struct {
-	files  int       // that have entries of their own
-	others revisions // of the records that have none; it is from > until while there are none
-}
-
-// crowdedDir is how many of a directory's files have entries before it counts as crowded.
-const crowdedDir = 32
 
 func newTrimGatherer(set trimSet, limit int) *trimGatherer {
-	return &trimGatherer{set: set, room: limit - set.bytes(), dirs: map[string]*gatheredDir{}}
+	return &trimGatherer{set: set, limit: max(limit, trimSummaryBytes)}
 }
 
 // add keeps the record's path until finish.
-func (g *trimGatherer) add(r *record) {
-	parent := parentOf(r.path)
-	dir := g.dirs[parent]
-	if dir == nil {
-		dir = &gatheredDir{others: revisions{from: math.MaxUint64}}
-		g.dirs[parent] = dir
-	}
-	if g.room < 0 && dir.files >= crowdedDir && !r.reachesBelow() {
-		dir.others = revisions{min(dir.others.from, r.at.Revision), max(dir.others.until, r.at.Revision)}
-		return
-	}
-	entries := len(g.set)
-	g.set.addRecord(r)
-	if len(g.set) > entries {
-		dir.files++
-		g.room -= trimOverhead + len(r.path)
-	}
-}
+func (g *trimGatherer) add(r *record) { g.added = append(g.added, trimOf(r)) }
 
 func (g *trimGatherer) finish() {
-	for path, dir := range g.dirs {
-		if dir.others.from <= dir.others.until {
-			g.set.add(trimmed{strings.Clone(path), pb.HistoryBlock_Trim_CHILDREN}, dir.others) // mutant:H1-gathered
-		}
+	g.set.fitWith(g.added, g.limit) // mutant:H1-gathered
+}
+
+// fit has the set say at least as much as it did, in about so many bytes.
+func (ts trimSet) fit(limit int) { ts.fitWith(nil, limit) }
+
+// fitWith is fit for the set and some more entries, which it spoils.
+func (ts trimSet) fitWith(more trimList, limit int) {
+	if len(more) == 0 && ts.bytes() <= limit {
+		return
+	}
+	for t, r := range ts {
+		more = append(more, trim{t, r})
+	}
+	clear(ts)
+	for _, t := range more.fit(limit) {
+		ts[trimmed{strings.Clone(t.path), t.scope}] = t.revisions
 	}
 }
 
@@ -156,58 +143,6 @@ func (ts trimSet) bytes() (total int) {
 	return total
 }
 
-// fit has the set say at least as much as it did, in about so many bytes. It
-// puts directories in place of what is in them, beginning where the paths are most crowded.
-func (ts trimSet) fit(limit int) {
-	const rootOnly = 4 * (trimOverhead + len(name.Root))
-	for size := ts.bytes(); size > max(limit, rootOnly); size = ts.bytes() {
-		for _, siblings := range ts.deepestSiblings() {
-			if size <= limit {
-				break
-			}
-			size -= ts.join(siblings)
-		}
-	}
-}
-
-// deepestSiblings returns the deepest entries of the smallest subtree that has most of the set, by directory, and the largest group first.
-func (ts trimSet) deepestSiblings() [][]trimmed {
-	crowd := slices.Collect(maps.Keys(ts))
-	for depth := 1; ; depth++ {
-		branch := commonestBranch(crowd, depth)
-		inBranch := slices.DeleteFunc(slices.Clone(crowd), func(t trimmed) bool { return t.path == branch || !name.IsWithin(t.path, branch) })
-		if branch == "" || 2*len(inBranch) <= len(ts) {
-			break
-		}
-		crowd = inBranch
-	}
-	deepest := depthOf(slices.MaxFunc(crowd, func(a, b trimmed) int { return depthOf(a.path) - depthOf(b.path) }).path)
-	byDir := map[string][]trimmed{}
-	for _, t := range crowd {
-		if depthOf(t.path) == deepest {
-			byDir[parentOf(t.path)] = append(byDir[parentOf(t.path)], t)
-		}
-	}
-	return slices.SortedFunc(maps.Values(byDir), func(a, b []trimmed) int { return cmp.Compare(len(b), len(a)) })
-}
-
-// commonestBranch returns the directory at a depth that most of the deeper entries are below, if any is. It is Boyer and Moore's vote.
-func commonestBranch(entries []trimmed, depth int) (branch string) {
-	lead := 0
-	for _, t := range entries {
-		switch own := ancestorAt(t.path, depth); {
-		case own == t.path:
-		case own == branch:
-			lead++
-		case lead == 0:
-			branch, lead = own, 1
-		default:
-			lead--
-		}
-	}
-	return branch
-}
-
 // ancestorAt returns the path itself if that is no deeper.
 func ancestorAt(path string, depth int) string {
 	end := 0
@@ -238,21 +173,4 @@ func (ts trimSet) summary() (summary trimSet) {
 		summary = deeper
 	}
 	return summary
-}
-
-// join puts one entry for their directory in place of some, and returns about how many bytes that saves.
-func (ts trimSet) join(siblings []trimmed) (saved int) {
-	joined := trimmed{parentOf(siblings[0].path), pb.HistoryBlock_Trim_CHILDREN}
-	all := revisions{from: math.MaxUint64}
-	for _, t := range siblings {
-		if t.scope != pb.HistoryBlock_Trim_PATH {
-			joined.scope = max(joined.scope, t.scope, pb.HistoryBlock_Trim_SUBTREE)
-		}
-		own := ts[t]
-		all = revisions{min(all.from, own.from), max(all.until, own.until)}
-		delete(ts, t)
-		saved += trimOverhead + len(t.path)
-	}
-	ts.add(joined, all)
-	return saved - trimOverhead - len(joined.path)
 }

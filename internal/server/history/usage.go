@@ -35,11 +35,13 @@ type account struct {
 	bytes, share int64
 	isBusy       bool
 	place        int32 // among its parent's children
+	key          accountKey
+	parent       *account
 	children     []*account
 }
 
 // An accountKey is the hash of a file's path, or of a directory's with its last slash. The root's is zero.
-// So all of a path's accounts can be asked of memory at once, and none waits for its parent.
+// So a path's lowest account is found without those above it.
 type accountKey uint64
 
 var keySeed = maphash.MakeSeed()
@@ -89,32 +91,56 @@ func (d *descent) joinOthers() {
 	d.isDir = false
 }
 
-// nextAccount goes down one step of a path that has been added.
-func (u *usage) nextAccount(d *descent) *account {
-	d.next()
-	if a := u.accounts.Get(d.key); a != nil {
-		return a
+// leafOf returns a path's lowest account, or nil if to add the path would make one.
+func (u *usage) leafOf(path string) *account {
+	a := &u.root
+	for d := descend(path); d.isDir && a != nil; {
+		d.next()
+		if a = u.accounts.Get(d.key); a == nil {
+			d.joinOthers()
+			a = u.accounts.Get(d.key)
+		}
 	}
-	d.joinOthers()
-	return u.accounts.Get(d.key)
+	return a
 }
 
-// prefetch asks for the lowest accounts of some records. The higher ones are few, and stay in the processor's caches.
-func (u *usage) prefetch(records []record) {
+// findLeaves gives each record its leafOf. It begins at the path's own directory, and asks memory for many at once.
+func (u *usage) findLeaves(records []record) {
 	for part := range slices.Chunk(records, prefetch.Batch) {
-		var room [3 * prefetch.Batch]accountKey
-		keys := room[:0]
+		var dirs, files [prefetch.Batch]accountKey
 		for i := range part {
 			path := part[i].path
-			dir := keyOf(path[:strings.LastIndexByte(path, '/')+1])
-			keys = append(keys, dir, dir.others(false), keyOf(path))
+			dirs[i], files[i] = keyOf(path[:strings.LastIndexByte(path, '/')+1]), keyOf(path)
+			u.accounts.Prefetch(files[i])
+			u.accounts.Prefetch(dirs[i].others(false))
 		}
-		for _, key := range keys {
-			u.accounts.Prefetch(key)
+		for i := range part {
+			leaf := u.accounts.Get(files[i])
+			if leaf == nil {
+				leaf = u.accounts.Get(dirs[i].others(false))
+			}
+			if leaf == nil {
+				leaf = u.leafOf(part[i].path)
+			}
+			prefetch.Object(leaf)
+			part[i].leaf = leaf
 		}
-		for _, key := range keys {
-			prefetch.Object(u.accounts.Get(key))
+		for i := range part {
+			if leaf := part[i].leaf; leaf != nil {
+				prefetch.Object(leaf.parent)
+			}
 		}
+	}
+}
+
+// addRecord takes one that has been through findLeaves.
+func (u *usage) addRecord(r *record) {
+	if r.leaf == nil {
+		u.add(r.path, r.weight())
+		return
+	}
+	for a, bytes := r.leaf, int64(r.weight()); a != nil; a = a.parent {
+		a.bytes += bytes
 	}
 }
 
@@ -129,7 +155,7 @@ func (u *usage) add(path string, bytes int) {
 			child = u.accounts.Get(d.key)
 		}
 		if child == nil {
-			child = &account{place: int32(len(a.children))}
+			child = &account{key: d.key, parent: a, place: int32(len(a.children))}
 			a.children = append(a.children, child)
 			u.accounts.Set(d.key, child)
 		}
@@ -152,17 +178,13 @@ func (u *usage) hasRoom(dir *account, child *descent, depth int) bool {
 	}
 }
 
-// remove takes bytes that were added.
-func (u *usage) remove(path string, bytes int) {
-	a := &u.root
-	a.bytes -= int64(bytes)
-	for d := descend(path); d.isDir; {
-		child := u.nextAccount(&d)
-		if child.bytes -= int64(bytes); child.bytes == 0 {
-			a.removeChild(child)
-			u.accounts.Delete(d.key)
+// remove takes bytes that were added to a leaf.
+func (u *usage) remove(leaf *account, bytes int) {
+	for a := leaf; a != nil; a = a.parent {
+		if a.bytes -= int64(bytes); a.bytes == 0 && a.parent != nil {
+			a.parent.removeChild(a)
+			u.accounts.Delete(a.key)
 		}
-		a = child
 	}
 }
 
@@ -173,13 +195,15 @@ func (a *account) removeChild(child *account) {
 	a.children = slices.Delete(a.children, last, last+1)
 }
 
-// isOver reports whether a path that has been added is over the share that it was last given.
-func (u *usage) isOver(path string) bool {
-	a := &u.root
-	for d := descend(path); d.isDir && a.bytes > a.share && a.share > 0; {
-		a = u.nextAccount(&d)
+// isOver reports whether a leaf is over the share that it was last given. The highest account that did not have to divide its own decides.
+func (a *account) isOver() bool {
+	isOver := a.bytes > a.share
+	for a = a.parent; a != nil; a = a.parent {
+		if a.bytes <= a.share || a.share == 0 {
+			isOver = a.bytes > a.share
+		}
 	}
-	return a.bytes > a.share
+	return isOver
 }
 
 // divide gives the account a share, and those below it theirs if that is not enough.
