@@ -31,22 +31,25 @@ const (
 	requestIDField   = 1
 )
 
-// A CheckedUplink is an Uplink that counts its parts before it decodes them.
-type CheckedUplink struct{ *Uplink }
-
-// UnmarshalVT decodes a frame from a proxy. A proxy passes on the fields that it does not know, and so cannot
-// promise that its clients' requests decode here. Those that do not are left empty, for the master to refuse.
-func (u CheckedUplink) UnmarshalVT(encoded []byte) error {
-	err := decodeWithin(encoded, u.Uplink, maxUplinkParts)
+// Decode decodes a frame from a proxy, once it has counted its parts. A proxy passes on the fields that it does not know,
+// and so cannot promise that its clients' requests decode here. Those that do not are left empty, for the master to refuse.
+func (d *UplinkDecoder) Decode(encoded []byte) (*Uplink, error) {
+	up, err := d.decodeCounted(encoded)
 	if err == nil {
-		return nil
+		return up, nil
 	}
 	mended, ok := emptyBadRequests(encoded)
 	if !ok {
-		return err
+		return nil, err
 	}
-	u.Reset()
-	return decodeWithin(mended, u.Uplink, maxUplinkParts)
+	return d.decodeCounted(mended)
+}
+
+func (d *UplinkDecoder) decodeCounted(encoded []byte) (*Uplink, error) {
+	if err := CheckParts(encoded, (*Uplink)(nil), maxUplinkParts); err != nil {
+		return nil, err
+	}
+	return d.decode(encoded)
 }
 
 // emptyBadRequests returns the encoding of an Uplink in which each request that cannot be decoded

@@ -47,6 +47,7 @@ func (rd *reader) deferRead(sess *state.Session, r shard.Read) {
 
 // deferChange keeps a change that has not been admitted. To the rest of the master it is one that the network has delayed.
 func (rd *reader) deferChange(since clock.Instant, from link.Caller, sess *state.Session, call linkCall) {
+	call.Call = call.Detached()
 	flow := deferredFlows + sess.Token%deferredFlows // so that it waits behind no backlog of listings
 	rd.deferInFlow(flow, from, sess, call.change.size, func(now clock.Instant, sess *state.Session) {
 		if timeout := time.Duration(call.Request.Timeout); timeout > 0 && now.Sub(since) > timeout {

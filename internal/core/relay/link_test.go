@@ -49,8 +49,8 @@ func (w *recorder) overLink(t *testing.T) (batches []*pb.Uplink) {
 	t.Helper()
 	w.Flush()
 	for _, sent := range w.up {
-		got := &pb.Uplink{}
-		if err := (pb.CheckedUplink{Uplink: got}).UnmarshalVT(pb.Encode(sent)); err != nil {
+		got, err := new(pb.UplinkDecoder).Decode(pb.Encode(sent))
+		if err != nil {
 			t.Fatalf("the replica would close the link: %v", err)
 		}
 		sameCall := func(a, b *pb.Call) bool {

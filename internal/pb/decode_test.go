@@ -1,0 +1,122 @@
+package pb
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+)
+
+func sampleChanges() []*Change {
+	write := &Op{Kind: Op_WRITE, Path: "/state/a", Contents: []byte("new"), IfGeneration: new(uint64(7))}
+	return []*Change{
+		{Lane: 1, Txn: &Txn{Ops: []*Op{write}}, Fingerprint: 9},
+		{Txn: &Txn{Ops: []*Op{{}, write, {Path: "/b", IfHeld: &Sequencer{Path: "/lock"}}}, ImportNumber: 3}},
+		{Txn: &Txn{}}, {}, {Acquire: &Acquire{Path: "/lock", Wait: true}}, nil,
+	}
+}
+
+func sampleUplink() *Uplink {
+	up := &Uplink{Epoch: 3, KeepAlives: &KeepAlives{Sessions: []uint64{1, 2}, Stamps: []int64{3, 4}}, Reads: true, Tracker: 5, Reckoning: 6}
+	up.Calls = []*Call{{}, {Client: 300, Session: 2, Request: &Request{Id: 9, Read: &Read{Name: "/a", Interest: 4}, Checksum: 7}, Heavy: true}}
+	for _, c := range sampleChanges() {
+		up.Calls = append(up.Calls, &Call{Client: 1, Request: &Request{Id: 1 << 40, Change: c, MayShed: true}})
+	}
+	return up
+}
+
+func sampleBatch() *Batch {
+	b := &Batch{Epoch: 2, AddedInterests: []*Interest{{Session: 1, Name: "/a"}, {}}, RemovedInterests: []*Interest{{Name: "/b"}}, Time: 5}
+	for _, c := range sampleChanges() {
+		b.Commands = append(b.Commands, &Command{Session: 1, Request: 2, Invalidated: []string{"/a"}, Change: c, BriefError: true})
+	}
+	return b
+}
+
+// checkDecoders holds each decoder to the generated one, and reports whether the bytes were any message.
+func checkDecoders(t *testing.T, uplinks *UplinkDecoder, encoded []byte) (isValid bool) {
+	t.Helper()
+	check := func(want, got interface {
+		Message
+		proto.Message
+	}, err error) {
+		wantErr := want.UnmarshalVT(encoded)
+		if (err == nil) != (wantErr == nil) || err == nil && !(proto.Equal(got, want) && bytes.Equal(Encode(got), Encode(want))) {
+			t.Fatalf("%x gave %v and %v, not %v and %v", encoded, got, err, want, wantErr)
+		}
+		isValid = isValid || err == nil
+	}
+	scratch := slices.Clone(encoded)
+	up, upErr := uplinks.decode(scratch)
+	batch, batchErr := DecodeBatch(scratch)
+	clear(scratch) // as the next frame would overwrite it
+	check(&Uplink{}, up, upErr)
+	check(&Batch{}, batch, batchErr)
+	return isValid
+}
+
+func samples() [][]byte { return [][]byte{Encode(sampleUplink()), Encode(sampleBatch())} }
+
+func TestDecodersAgreeWithTheGeneratedOnesOnDamagedMessages(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 2))
+	var uplinks UplinkDecoder
+	valid := 0
+	for range 20_000 {
+		for _, encoded := range samples() {
+			for range r.IntN(3) {
+				switch at := r.IntN(len(encoded)); r.IntN(4) {
+				case 0:
+					encoded[at] = byte(r.Uint32())
+				case 1:
+					encoded[at] ^= 1 << r.IntN(8)
+				case 2:
+					encoded[at] = encoded[r.IntN(len(encoded))]
+				case 3:
+					encoded = append(encoded, encoded[at:]...)
+				}
+			}
+			if checkDecoders(t, &uplinks, encoded) {
+				valid++
+			}
+		}
+	}
+	if valid < 15_000 {
+		t.Errorf("only %d messages decoded", valid)
+	}
+}
+
+func TestDecodersMergeAPartThatComesTwice(t *testing.T) {
+	twice := func(field byte, value []byte) []byte {
+		one := append([]byte{field<<3 | 2, byte(len(value))}, value...)
+		return append(one, one...)
+	}
+	within := func(field byte, value []byte) []byte {
+		return slices.Concat([]byte{field<<3 | 2, byte(len(value)) | 0x80, byte(len(value) >> 7)}, value)
+	}
+	change := twice(changeTxnField, twice(txnOpsField, Encode(&Op{Path: "/a"})))
+	for _, encoded := range [][]byte{
+		within(uplinkCallsField, twice(callRequestField, twice(changeField, change))),
+		within(batchCommandsField, twice(changeField, change)),
+	} {
+		if !checkDecoders(t, &UplinkDecoder{}, encoded) {
+			t.Errorf("%x is no message", encoded)
+		}
+	}
+}
+
+func FuzzDecoders(f *testing.F) {
+	for _, encoded := range samples() {
+		f.Add(encoded)
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) { checkDecoders(t, &UplinkDecoder{}, encoded) })
+}
+
+func TestADetachedCallIsTheSame(t *testing.T) {
+	for _, call := range sampleUplink().Calls {
+		if copied := call.Detached(); !proto.Equal(copied, call) || copied == call || call.Request != nil && copied.Request == call.Request {
+			t.Errorf("%v became %v", call, copied)
+		}
+	}
+}
