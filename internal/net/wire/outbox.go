@@ -53,11 +53,12 @@ func (o *Outbox) Empty() bool { return len(o.conns) == 0 }
 
 // Flush starts to write all that has been sent. It never waits for the network.
 func (o *Outbox) Flush() {
-	taken := o.Take()
-	if taken.work() <= inlineConns || len(taken.conns) == 1 {
-		flushAll(taken.conns)
+	if o.work() <= inlineConns || len(o.conns) == 1 {
+		flushAll(o.conns)
+		*o = Outbox{conns: slices.Delete(o.conns, 0, len(o.conns))}
 		return
 	}
+	taken := o.Take()
 	taken.startWriters(func(job func()) { go job() })
 }
 

@@ -26,6 +26,10 @@ type linkWriter struct {
 	queued  []downlink
 	running bool
 
+	// These belong to whoever runs it, and are kept only for their memory.
+	taken []downlink
+	out   wire.Outbox
+
 	busy atomic.Int64 // nanoseconds
 }
 
@@ -74,14 +78,14 @@ func (w *linkWriter) queueAdded() (mustRun bool) {
 func (w *linkWriter) run() {
 	for queued := w.take(); len(queued) > 0; queued = w.take() {
 		began := time.Now()
-		var out wire.Outbox
 		for _, d := range queued {
 			for part := range d.batch.Split {
 				part.Shed(d.conn.Queued(), d.share)
-				out.Send(d.conn, part, !part.Bulk)
+				w.out.Send(d.conn, part, !part.Bulk)
 			}
 		}
-		out.Flush()
+		w.out.Flush()
+		clear(queued)
 		w.busy.Add(int64(time.Since(began)))
 	}
 }
@@ -90,8 +94,7 @@ func (w *linkWriter) run() {
 func (w *linkWriter) take() []downlink {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	queued := w.queued
-	w.queued = nil
-	w.running = len(queued) > 0
-	return queued
+	w.taken, w.queued = w.queued, w.taken[:0]
+	w.running = len(w.taken) > 0
+	return w.taken
 }

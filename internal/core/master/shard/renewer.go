@@ -117,8 +117,7 @@ func (s *Shard) renew(now clock.Instant, k *leaseRequest, record *lease.Record) 
 	if out.Leases == nil { // they may grow before the batch is sent, and it must not say more than we counted
 		out.Leases = granted
 		out.RenewedEpoch = rn.Epoch
-		out.Renewed.Sessions = make([]uint64, 0, len(b.Tokens))
-		out.Renewed.Stamps = make([]int64, 0, len(b.Tokens))
+		out.Renewed = b.From.OfShard.NewRenewed(len(b.Tokens))
 	}
 	if out.RenewedHorizon == nil || b.Horizon.GrantedAt < out.RenewedHorizon.GrantedAt { // mutant:C6-leastHorizon
 		out.RenewedHorizon = b.Horizon
