@@ -91,9 +91,12 @@ const maxCounterBytes = 256
 // ParseCounter returns the number in a file: decimal digits, perhaps with a sign, space around them or a
 // byte-order mark. A blank file holds 0. This decides what an entry does, so it is fixed for each cell version.
 func ParseCounter(contents string) (value int64, isNumber bool) {
+	if len(contents) > maxCounterBytes { // ParseInt would copy it all into its error
+		return 0, false
+	}
 	digits := strings.Trim(strings.TrimPrefix(contents, "\ufeff"), " \t\r\n")
 	value, err := strconv.ParseInt(cmp.Or(digits, "0"), 10, 64)
-	return value, err == nil && len(contents) <= maxCounterBytes
+	return value, err == nil
 }
 
 // NotCounter is the error for a file that ParseCounter refuses.

@@ -8,7 +8,11 @@ import (
 
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/prefetch"
 )
+
+// A link on which longBacklog bytes wait may be stalled.
+const longBacklog = 64 << 10
 
 // A downlink is a batch on its way to a proxy.
 type downlink struct {
@@ -16,6 +20,12 @@ type downlink struct {
 	batch *pb.Downlink
 	share int // of the memory for queued answers; see pb.Downlink.Shed
 }
+
+// A recycled batch has its memory used again as soon as it has been encoded.
+type recycled struct{ *pb.Downlink }
+
+// Encoded implements wire.Disposable.
+func (r recycled) Encoded() { r.Recycle() }
 
 // A linkWriter measures, encodes and writes the batches of some of the links, in order. It never waits for
 // the network. When it is behind, all that has gathered for a link goes in one write, so it catches up.
@@ -78,15 +88,27 @@ func (w *linkWriter) queueAdded() (mustRun bool) {
 func (w *linkWriter) run() {
 	for queued := w.take(); len(queued) > 0; queued = w.take() {
 		began := time.Now()
-		for _, d := range queued {
-			for part := range d.batch.Split {
-				part.Shed(d.conn.Queued(), d.share)
-				w.out.Send(d.conn, part, !part.Bulk)
+		for i, d := range queued {
+			if i+1 < len(queued) {
+				prefetch.Object(queued[i+1].batch)
 			}
+			w.send(d)
 		}
 		w.out.Flush()
 		clear(queued)
 		w.busy.Add(int64(time.Since(began)))
+	}
+}
+
+func (w *linkWriter) send(d downlink) {
+	d.batch.Prefetch()
+	for part := range d.batch.Split {
+		backlog := d.conn.Queued()
+		part.Shed(backlog, d.share)
+		if backlog >= longBacklog {
+			part.DropSpareRoom()
+		}
+		w.out.Send(d.conn, recycled{part}, !part.Bulk)
 	}
 }
 

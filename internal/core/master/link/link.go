@@ -14,6 +14,8 @@ const (
 	bulkBytes = 512 << 10
 	// smallReply is the most that may travel in an urgent batch.
 	smallReply = 256
+	// callerBytes is about what it takes to say whom a reply is for.
+	callerBytes = 16
 	// The table of a turn with up to maxKeptAnswers is used again.
 	maxKeptAnswers = 50
 	// Past usualShards, another is used only for each linksPerShard links. More would only make their batches smaller.
@@ -62,8 +64,6 @@ type Queue struct {
 	room         int                      // left in the last of bulk
 	answers      AnswerTable[*pb.Replies] // in bulk
 	hasResults   bool                     // and nothing else
-
-	memory memory
 }
 
 // A Caller is where a reply goes. The zero caller is the master itself.
@@ -98,7 +98,6 @@ type Table struct {
 	byID atomic.Pointer[map[ID]*Link] // the open ones; never changed in place
 
 	offers []*pb.Fanout // for every link
-	memory memory       // of those
 }
 
 // Add opens a link.
@@ -224,7 +223,6 @@ func (q *Queue) flush(to ID, turn *Turn, send func(to ID, batch *pb.Downlink)) {
 			batch.Revision = turn.Revision
 			batch.Results = q.hasResults
 			batch.AddChecksums()
-			q.memory.chargeRest(batch)
 			send(to, batch)
 		}
 		clear(batches)
@@ -240,33 +238,38 @@ func (q *Queue) flush(to ID, turn *Turn, send func(to ID, batch *pb.Downlink)) {
 // Invalidate adds a session to the invalidation's one message for this proxy.
 func (l *Link) Invalidate(message *pb.Invalidation, token uint64) {
 	out := l.UrgentBatch()
-	out.Fanouts = l.memory.withCacher(out.Fanouts, message, token)
+	out.Fanouts = withCacher(out.Fanouts, message, token)
 }
 
 // Offer is Invalidate for a session that may be behind any proxy. All links share one list of those, so nothing may change it once it is flushed.
 // It keeps the tokens: a proxy that told all its cachers of the name would tell one that has lost the right to read it (A2).
 func (t *Table) Offer(message *pb.Invalidation, token uint64) {
-	t.offers = t.memory.withCacher(t.offers, message, token)
+	t.offers = withCacher(t.offers, message, token)
+}
+
+func withCacher(fanouts []*pb.Fanout, message *pb.Invalidation, token uint64) []*pb.Fanout {
+	if n := len(fanouts); n == 0 || fanouts[n-1].Invalidation != message {
+		one := &struct { // one allocation, not two
+			pb.Fanout
+			sessions [2]uint64
+		}{}
+		one.Invalidation = message
+		one.Sessions = one.sessions[:0]
+		fanouts = append(fanouts, &one.Fanout)
+	}
+	f := fanouts[len(fanouts)-1]
+	f.Sessions = append(f.Sessions, token)
+	return fanouts
 }
 
 // Renew queues a renewal in the long form. Any number may come in one turn, and a frame has a bound.
 func (q *Queue) Renew(r *pb.SessionRenewal) {
 	out := q.UrgentBatch()
 	out.Renewals = append(out.Renewals, r)
-	size := r.SizeVT()
-	q.memory.batches.Charge(size)
-	q.renewalBytes += size
+	q.renewalBytes += r.SizeVT()
 	if q.renewalBytes >= bulkBytes {
 		q.endUrgentBatch()
 	}
-}
-
-// NewRenewed returns an empty list of renewals in the short form, with room for so many.
-func (q *Queue) NewRenewed(room int) *pb.KeepAlives {
-	renewed := q.memory.renewed.New()
-	renewed.Sessions = q.memory.tokens.Take(room)[:0]
-	renewed.Stamps = q.memory.stamps.Take(room)[:0]
-	return renewed
 }
 
 func (q *Queue) endUrgentBatch() {
@@ -278,7 +281,7 @@ func (q *Queue) endUrgentBatch() {
 // UrgentBatch returns the one that is being filled.
 func (q *Queue) UrgentBatch() *pb.Downlink {
 	if q.urgent == nil {
-		q.urgent = q.memory.batches.New()
+		q.urgent = pb.NewDownlink(false)
 	}
 	return q.urgent
 }
@@ -288,9 +291,7 @@ func (q *Queue) batch(bulk bool) *pb.Downlink {
 		return q.UrgentBatch()
 	}
 	if len(q.bulk) == 0 || q.room <= 0 {
-		batch := q.memory.batches.New()
-		batch.Bulk = true
-		q.bulk, q.room = append(q.bulk, batch), bulkBytes
+		q.bulk, q.room = append(q.bulk, pb.NewDownlink(true)), bulkBytes
 	}
 	return q.bulk[len(q.bulk)-1]
 }
@@ -306,10 +307,9 @@ func (c Caller) Reply(r *pb.Reply) {
 }
 
 func (c Caller) address(r *pb.Reply) *pb.Replies {
-	replies := c.queue.memory.newReplies(r, c.client, c.id)
-	size := replies.SizeVT()
+	size := r.SizeVT() + callerBytes
 	isBulk := r.IsRead() || size > smallReply
-	c.queue.memory.addReplies(c.queue.batch(isBulk), replies, size)
+	replies := c.queue.batch(isBulk).AddReply(r, c.client, c.id)
 	if isBulk {
 		c.queue.room -= size
 	}
@@ -318,15 +318,8 @@ func (c Caller) address(r *pb.Reply) *pb.Replies {
 
 // ReplyVersion answers a read with a version whose bytes are at the other end already.
 func (c Caller) ReplyVersion(version uint64, cacheable bool) {
-	const size = 16
-	batch := c.queue.batch(true)
-	if batch.Versions == nil {
-		batch.Versions = c.queue.memory.newVersions()
-	}
-	v := batch.Versions
-	v.Clients, v.Ids = append(v.Clients, c.client), append(v.Ids, c.id)
-	v.Versions, v.Cacheable = append(v.Versions, version), append(v.Cacheable, cacheable)
-	c.queue.room -= size
+	c.queue.batch(true).AddVersion(c.client, c.id, version, cacheable)
+	c.queue.room -= callerBytes
 }
 
 // Fail replies with an error.

@@ -117,7 +117,7 @@ func (s *Shard) renew(now clock.Instant, k *leaseRequest, record *lease.Record) 
 	if out.Leases == nil { // they may grow before the batch is sent, and it must not say more than we counted
 		out.Leases = granted
 		out.RenewedEpoch = rn.Epoch
-		out.Renewed = b.From.OfShard.NewRenewed(len(b.Tokens))
+		out.ExpectRenewed(len(b.Tokens))
 	}
 	if out.RenewedHorizon == nil || b.Horizon.GrantedAt < out.RenewedHorizon.GrantedAt { // mutant:C6-leastHorizon
 		out.RenewedHorizon = b.Horizon
