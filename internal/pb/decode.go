@@ -18,30 +18,13 @@ const (
 	batchAddedInterestsField = 3
 )
 
-// An UplinkDecoder decodes the batches of one link. An Uplink, its Calls and their Requests are in slabs, which package
-// slab explains. So keep none of those for long, but only their other parts, or Call.Detached. The zero UplinkDecoder is ready.
-type UplinkDecoder struct {
-	uplinks slab.Of[Uplink]
-	lists   slab.Of[*Call]
-	calls   slab.Of[callMemory]
-}
-
-type callMemory struct {
-	call    Call
-	request Request
-}
-
 // decode is Uplink.UnmarshalVT.
-func (d *UplinkDecoder) decode(encoded []byte) (*Uplink, error) {
-	up := d.uplinks.New()
-	d.uplinks.Charge(len(encoded))
-	if n := countField(encoded, uplinkCallsField); n > 0 {
-		up.Calls = d.lists.Take(n)[:0]
-		d.lists.Charge(len(encoded))
-	}
-	return up, decodeAround(encoded, uplinkCallsField, up.UnmarshalVT, func(call []byte) error {
-		m := d.calls.New()
-		d.calls.Charge(len(call))
+func (up *ReceivedUplink) decode(encoded []byte) error {
+	up.makeRoom(countField(encoded, uplinkCallsField))
+	free := up.calls
+	return decodeAround(encoded, uplinkCallsField, up.UnmarshalVT, func(call []byte) error {
+		m := &free[0]
+		free = free[1:]
 		up.Calls = append(up.Calls, &m.call)
 		return decodeAround(call, callRequestField, m.call.UnmarshalVT, func(request []byte) error {
 			m.call.Request = &m.request
@@ -51,20 +34,6 @@ func (d *UplinkDecoder) decode(encoded []byte) (*Uplink, error) {
 		})
 	})
 }
-
-// Detached returns a copy of the call and its request, which shares their other parts but keeps no slab.
-func (c *Call) Detached() *Call {
-	m := &callMemory{}
-	shallowCopy(&m.call, c)
-	if c.Request != nil {
-		shallowCopy(&m.request, c.Request)
-		m.call.Request = &m.request
-	}
-	return &m.call
-}
-
-// shallowCopy is for messages that nobody is using by reflection.
-func shallowCopy[T any](to, from *T) { *to = *from }
 
 // changeMemory has room for the commonest change, a transaction of one operation.
 type changeMemory struct {

@@ -36,7 +36,7 @@ func sampleBatch() *Batch {
 }
 
 // checkDecoders holds each decoder to the generated one, and reports whether the bytes were any message.
-func checkDecoders(t *testing.T, uplinks *UplinkDecoder, encoded []byte) (isValid bool) {
+func checkDecoders(t *testing.T, encoded []byte) (isValid bool) {
 	t.Helper()
 	check := func(want, got interface {
 		Message
@@ -49,10 +49,12 @@ func checkDecoders(t *testing.T, uplinks *UplinkDecoder, encoded []byte) (isVali
 		isValid = isValid || err == nil
 	}
 	scratch := slices.Clone(encoded)
-	up, upErr := uplinks.decode(scratch)
+	up := newReceivedUplink()
+	defer up.Release()
+	upErr := up.decode(scratch)
 	batch, batchErr := DecodeBatch(scratch)
 	clear(scratch) // as the next frame would overwrite it
-	check(&Uplink{}, up, upErr)
+	check(&Uplink{}, &up.Uplink, upErr)
 	check(&Batch{}, batch, batchErr)
 	return isValid
 }
@@ -61,7 +63,6 @@ func samples() [][]byte { return [][]byte{Encode(sampleUplink()), Encode(sampleB
 
 func TestDecodersAgreeWithTheGeneratedOnesOnDamagedMessages(t *testing.T) {
 	r := rand.New(rand.NewPCG(1, 2))
-	var uplinks UplinkDecoder
 	valid := 0
 	for range 20_000 {
 		for _, encoded := range samples() {
@@ -77,7 +78,7 @@ func TestDecodersAgreeWithTheGeneratedOnesOnDamagedMessages(t *testing.T) {
 					encoded = append(encoded, encoded[at:]...)
 				}
 			}
-			if checkDecoders(t, &uplinks, encoded) {
+			if checkDecoders(t, encoded) {
 				valid++
 			}
 		}
@@ -100,7 +101,7 @@ func TestDecodersMergeAPartThatComesTwice(t *testing.T) {
 		within(uplinkCallsField, twice(callRequestField, twice(changeField, change))),
 		within(batchCommandsField, twice(changeField, change)),
 	} {
-		if !checkDecoders(t, &UplinkDecoder{}, encoded) {
+		if !checkDecoders(t, encoded) {
 			t.Errorf("%x is no message", encoded)
 		}
 	}
@@ -110,7 +111,7 @@ func FuzzDecoders(f *testing.F) {
 	for _, encoded := range samples() {
 		f.Add(encoded)
 	}
-	f.Fuzz(func(t *testing.T, encoded []byte) { checkDecoders(t, &UplinkDecoder{}, encoded) })
+	f.Fuzz(func(t *testing.T, encoded []byte) { checkDecoders(t, encoded) })
 }
 
 func TestADetachedCallIsTheSame(t *testing.T) {

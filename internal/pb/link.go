@@ -31,10 +31,10 @@ const (
 	requestIDField   = 1
 )
 
-// Decode decodes a frame from a proxy, once it has counted its parts. A proxy passes on the fields that it does not know,
+// DecodeUplink decodes a frame from a proxy, once it has counted its parts. A proxy passes on the fields that it does not know,
 // and so cannot promise that its clients' requests decode here. Those that do not are left empty, for the master to refuse.
-func (d *UplinkDecoder) Decode(encoded []byte) (*Uplink, error) {
-	up, err := d.decodeCounted(encoded)
+func DecodeUplink(encoded []byte) (*ReceivedUplink, error) {
+	up, err := decodeCounted(encoded)
 	if err == nil {
 		return up, nil
 	}
@@ -42,14 +42,15 @@ func (d *UplinkDecoder) Decode(encoded []byte) (*Uplink, error) {
 	if !ok {
 		return nil, err
 	}
-	return d.decodeCounted(mended)
+	return decodeCounted(mended)
 }
 
-func (d *UplinkDecoder) decodeCounted(encoded []byte) (*Uplink, error) {
+func decodeCounted(encoded []byte) (*ReceivedUplink, error) {
 	if err := CheckParts(encoded, (*Uplink)(nil), maxUplinkParts); err != nil {
 		return nil, err
 	}
-	return d.decode(encoded)
+	up := newReceivedUplink()
+	return up, up.decode(encoded)
 }
 
 // emptyBadRequests returns the encoding of an Uplink in which each request that cannot be decoded

@@ -15,9 +15,12 @@ func TestARequestThatDoesNotDecodeCostsOnlyItself(t *testing.T) {
 	sent := &Uplink{Epoch: 1, Calls: slices.Repeat([]*Call{{Client: 1, Request: largest}}, MaxUplinkCalls)}
 	sent.Calls[1] = &Call{Client: 2, Session: 3, Request: bad}
 
-	got, err := new(UplinkDecoder).Decode(Encode(sent))
-	if err != nil || len(got.Calls) != MaxUplinkCalls {
-		t.Fatalf("got %d calls, and %v", len(got.GetCalls()), err)
+	got, err := DecodeUplink(Encode(sent))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if len(got.Calls) != MaxUplinkCalls {
+		t.Fatalf("got %d calls", len(got.Calls))
 	}
 	if c := got.Calls[1]; c.Client != 2 || c.Session != 3 || c.Request.Id != 7 || c.Request.Validate() == nil {
 		t.Errorf("the bad call became %v", c)
@@ -32,7 +35,7 @@ func TestAProxysOwnExcessStillClosesItsLink(t *testing.T) {
 		{Acks: make([]*Acks, maxUplinkParts+1)},
 		{Calls: slices.Repeat([]*Call{{Request: &Request{Forgets: make([]*Forget, 2*maxRequestParts)}}}, MaxUplinkCalls+1)},
 	} {
-		if _, err := new(UplinkDecoder).Decode(Encode(up)); err == nil {
+		if _, err := DecodeUplink(Encode(up)); err == nil {
 			t.Errorf("a batch of %d calls and %d acknowledgements was decoded", len(up.Calls), len(up.Acks))
 		}
 	}

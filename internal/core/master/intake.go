@@ -11,10 +11,14 @@ import (
 )
 
 // A linkCall is a call, and the link by which it came. With no call it stands for the end of a batch, which earns that link credit.
+// The call's memory is used again once the coordinator has taken that end, so whatever keeps it longer must keep it Detached.
 type linkCall struct {
 	from *link.Link
 	screenedCall
-	arrivedAt clock.Instant // only for the end of a batch
+
+	// Only for the end of a batch.
+	arrivedAt clock.Instant
+	received  *pb.ReceivedUplink
 }
 
 // An intake takes one shard's calls that are not queries. It refuses what it can, admits changes, and passes the rest to the coordinator.
@@ -102,6 +106,7 @@ func (in *intake) passOn(c linkCall) {
 // takeCall takes what an intake has passed on.
 func (m *Master) takeCall(c passedCall) {
 	if c.Call == nil {
+		c.received.Release()
 		m.batcher.oweCredit(m.now, c.from, c.arrivedAt)
 		return
 	}

@@ -50,7 +50,8 @@ func (rd *reader) Answer(now clock.Instant, q *shard.Query) {
 	case q.Call == nil:
 		rd.unpark(&q.Read)
 	case !isQuery(q.Call.Request):
-		rd.intake.take(now, linkCall{from: from.Link, screenedCall: screenedCall{q.Call, screenChange(q.Call)}})
+		call := q.Call.Detached()
+		rd.intake.take(now, linkCall{from: from.Link, screenedCall: screenedCall{call, screenChange(call)}})
 		return
 	default:
 		err = refuseCall(q.Call) // mutant:S4-lookUp

@@ -14,6 +14,8 @@ type Screened struct {
 	others     []screenedCall // none in a batch of reads
 	usesCaches bool           // see wide.UsesCaches
 	leasesOnly bool           // its calls are not to be served, and earn no credit
+
+	received *pb.ReceivedUplink // that has the Uplink, or nil
 }
 
 // A screenedCall is a call, and what screenChange made of it.
@@ -44,6 +46,13 @@ func Screen(up *pb.Uplink) Screened {
 			s.others = append(s.others, screenedCall{call, screenChange(call)})
 		}
 	}
+	return s
+}
+
+// ScreenReceived is Screen for a batch that the master is to release, if it takes it.
+func ScreenReceived(up *pb.ReceivedUplink) Screened {
+	s := Screen(&up.Uplink)
+	s.received = up
 	return s
 }
 

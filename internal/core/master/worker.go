@@ -127,13 +127,14 @@ func (w *worker) deliver(a arrival) (isTaken bool) {
 	if a.IsBulk() {
 		kind, size = 1, shard.SizeOf(len(a.Calls))
 	}
+	load := leases + len(a.Calls)*callLoad // once the shard has the batch, it may release it
 	w.inbox.put(func(in *mail) {
 		if isTaken = in.sizes[kind]+int(w.waiting[kind].Load()) < maxWaiting; isTaken {
 			in.arrivals = append(in.arrivals, a)
 			in.sizes[kind] += size
 		}
 	})
-	w.set.load.Add(int64(leases + len(a.Calls)*callLoad))
+	w.set.load.Add(int64(load))
 	if w.set.isRunning.Load() && w.claimWaking(a.at) {
 		w.set.runner.Wake(w.number)
 	}
@@ -190,6 +191,7 @@ func (w *worker) take(a arrival) {
 		a.acksAreTaken = true
 		w.takeAcks(a)
 		if len(a.WideAcks) > 0 {
+			a.received.Hold() // for good
 			w.results.wideAcks = append(w.results.wideAcks, a.Uplink)
 			w.isUnflushed = true
 		}
@@ -197,6 +199,7 @@ func (w *worker) take(a arrival) {
 	if isKnown {
 		if via, isUsual := w.vet(a); isUsual {
 			w.accept(a, via)
+			a.received.Release()
 			return
 		}
 	}
@@ -248,13 +251,16 @@ func (w *worker) accept(a arrival, via *lease.Streak) {
 	if len(batch.Tokens) > 0 {
 		batch.Horizon = w.horizonAt(a.at) // mutant:C6-horizonAt
 	}
+	if len(batch.Calls) > 0 {
+		batch.Received = a.received.Hold()
+	}
 	w.intake.admission.noteWaiting(a.KeepAlives) // mutant:trim-noteWaiting
 	w.shard.Add(batch)
 	for _, call := range a.others {
 		w.intake.calls.Push(linkCall{from: a.link, screenedCall: call})
 	}
 	if a.IsBulk() && !a.Reads && !a.leasesOnly {
-		w.intake.calls.Push(linkCall{from: a.link, arrivedAt: a.at})
+		w.intake.calls.Push(linkCall{from: a.link, arrivedAt: a.at, received: a.received.Hold()})
 	}
 	if a.link.Standalone {
 		a.Locations = slices.DeleteFunc(a.Locations, func(l *pb.SessionLocation) bool { return isAdmin(w.state, l.Session) })

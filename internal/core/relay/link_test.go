@@ -49,7 +49,7 @@ func (w *recorder) overLink(t *testing.T) (batches []*pb.Uplink) {
 	t.Helper()
 	w.Flush()
 	for _, sent := range w.up {
-		got, err := new(pb.UplinkDecoder).Decode(pb.Encode(sent))
+		got, err := pb.DecodeUplink(pb.Encode(sent))
 		if err != nil {
 			t.Fatalf("the replica would close the link: %v", err)
 		}
@@ -60,7 +60,7 @@ func (w *recorder) overLink(t *testing.T) (batches []*pb.Uplink) {
 		if !slices.EqualFunc(got.Calls, sent.Calls, sameCall) || got.Epoch != sent.Epoch || got.Reads != sent.Reads {
 			t.Fatal("the replica would take other calls than were sent")
 		}
-		batches = append(batches, got)
+		batches = append(batches, &got.Uplink)
 	}
 	w.up = nil
 	return batches

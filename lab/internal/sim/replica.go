@@ -318,13 +318,13 @@ func (r *replica) accept(e *end) {
 	r.lastLink++
 	link := r.lastLink
 	e.receive = func(now clock.Instant, frame []byte) {
-		up := &pb.Uplink{}
-		must(up.UnmarshalVT(frame))
+		up, err := pb.DecodeUplink(frame)
+		must(err)
 		if up.Claim != nil {
 			r.linkClaims.take(link, up.Claim)
 		}
 		if !r.linkClaims.replaced[link] {
-			r.ledger.observeUplink(r, r.linkClaims.inUse[link].GetProxy(), up)
+			r.ledger.observeUplink(r, r.linkClaims.inUse[link].GetProxy(), &up.Uplink)
 		}
 		r.wantsProbe = r.wantsProbe || !up.IsAboutLink()
 		r.stages.fromProxy(now, link, up)

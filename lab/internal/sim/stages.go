@@ -45,9 +45,9 @@ func (r *replica) postToConsensus(in input) {
 }
 
 // fromProxy has a batch wait for the next Process, as a real one does, in the runs whose stages do not take turns.
-func (s *stages) fromProxy(now clock.Instant, link master.LinkID, up *pb.Uplink) {
-	if s.dice == nil || up.IsAboutLink() || !s.replica.node.Door().Deliver(now, link, master.Screen(up)) {
-		s.replica.node.FromProxy(now, link, up)
+func (s *stages) fromProxy(now clock.Instant, link master.LinkID, up *pb.ReceivedUplink) {
+	if s.dice == nil || up.IsAboutLink() || !s.replica.node.Door().Deliver(now, link, master.ScreenReceived(up)) {
+		s.replica.node.FromProxy(now, link, &up.Uplink)
 	}
 }
 

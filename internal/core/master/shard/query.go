@@ -59,6 +59,8 @@ type Query struct {
 	Sender
 	Call *pb.Call // nil for a read that was parked; it has yet to be checked
 	Read Read
+
+	ends *pb.ReceivedUplink // if it is the last call of one
 }
 
 // IsNewInterest reports whether it is a read that has just come, and says that its interest is new.

@@ -26,7 +26,8 @@ type Batch struct {
 	VoidsCaches bool
 
 	Calls       []*pb.Call
-	EarnsCredit bool // the proxy may send another batch of reads once this is taken
+	Received    *pb.ReceivedUplink // that has those, or nil; the shard releases it once they are answered
+	EarnsCredit bool               // the proxy may send another batch of reads once this is taken
 }
 
 // A Queue is first in, first out, and uses its room again.
@@ -43,6 +44,9 @@ func (q *Queue[T]) Push(item T) { q.items = append(q.items, item) }
 
 // Peek returns up to n of the first items, which are good until the next Push or Drop.
 func (q *Queue[T]) Peek(n int) []T { return q.items[q.taken:][:min(n, q.Len())] }
+
+// Last returns the latest item, which is good until the next Push or Drop.
+func (q *Queue[T]) Last() *T { return &q.items[len(q.items)-1] }
 
 // Drop removes the first n.
 func (q *Queue[T]) Drop(n int) {

@@ -18,7 +18,7 @@ const (
 
 // A Reader answers one shard's queries.
 type Reader interface {
-	// Answer answers a query, or keeps it for later. It must not keep the pointer.
+	// Answer answers a query, or keeps it for later. It must not keep the pointer, nor the query's Call or its Request.
 	Answer(now clock.Instant, q *Query)
 	// BeginTurn looks again at the calls that wait for their turn, or for news.
 	BeginTurn(now clock.Instant)
@@ -133,6 +133,9 @@ func (s *Shard) unpackQueries() {
 		for _, call := range b.Calls {
 			s.queries.Push(Query{Call: call, Read: Read{Caller: link.Caller{Link: b.From}}})
 		}
+		if b.Received != nil {
+			s.queries.Last().ends = b.Received
+		}
 		if b.EarnsCredit {
 			b.From.OfShard.NoteTaken(b.ArrivedAt)
 		}
@@ -153,6 +156,7 @@ func (s *Shard) StepQueries(now clock.Instant) {
 		q := &queries[i]
 		s.identify(&q.Sender, q.Read.Caller.Link)
 		s.reader.Answer(now, q)
+		q.ends.Release()
 	}
 	s.queries.Drop(len(queries))
 }
