@@ -16,7 +16,7 @@ import (
 const module = "github.com/tallowmere/bastion"
 
 // shared lists the packages that lie below all the groups of internal, and that any may import.
-var shared = []string{"address", "budget", "clock", "listing", "name", "pagecache", "pb", "prefetch", "slab", "version"}
+var shared = []string{"address", "budget", "clock", "listing", "name", "pagecache", "pb", "prefetch", "version"}
 
 // groups has, for each folder of packages in internal, the other such folders that it may import.
 var groups = map[string][]string{

@@ -1,21 +1,16 @@
 package pb
 
-// The generated decoders allocate each message by itself, and for a call or a command that is most of their time.
-// These find the memory for the usual messages in fewer pieces, and leave every field's value to the generated code.
+// The generated decoders allocate each message by itself, and for a call that is half of their time.
+// These give the usual messages memory that is at hand, and leave every field's value to the generated code.
 // They rest on the rule that decoding merges: a message may be decoded some fields at a time, and into a part that is there already.
 // So they give just what UnmarshalVT gives, for any bytes.
 
-import (
-	"google.golang.org/protobuf/encoding/protowire"
-
-	"github.com/tallowmere/bastion/internal/slab"
-)
+import "google.golang.org/protobuf/encoding/protowire"
 
 // The numbers of the fields that lead to the parts which are allocated here.
 const (
-	changeTxnField           = 2
-	txnOpsField              = 1
-	batchAddedInterestsField = 3
+	changeTxnField = 2
+	txnOpsField    = 1
 )
 
 // decode is Uplink.UnmarshalVT.
@@ -29,7 +24,7 @@ func (up *ReceivedUplink) decode(encoded []byte) error {
 		return decodeAround(call, callRequestField, m.call.UnmarshalVT, func(request []byte) error {
 			m.call.Request = &m.request
 			return decodeAround(request, changeField, m.request.UnmarshalVT, func(change []byte) error {
-				return decodeChange(change, &m.request.Change, newChangeMemory)
+				return decodeChange(change, &m.request.Change)
 			})
 		})
 	})
@@ -43,14 +38,12 @@ type changeMemory struct {
 	op     Op
 }
 
-func newChangeMemory() *changeMemory { return &changeMemory{} }
-
 // decodeChange decodes into a field, which may be nil.
-func decodeChange(encoded []byte, field **Change, newMemory func() *changeMemory) error {
+func decodeChange(encoded []byte, field **Change) error {
 	if *field != nil {
 		return (*field).UnmarshalVT(encoded)
 	}
-	m := newMemory()
+	m := &changeMemory{}
 	*field = &m.change
 	return decodeAround(encoded, changeTxnField, m.change.UnmarshalVT, func(txn []byte) error {
 		m.change.Txn = &m.txn
@@ -63,34 +56,6 @@ func decodeChange(encoded []byte, field **Change, newMemory func() *changeMemory
 			}
 			m.txn.Ops = append(m.txn.Ops, op)
 			return op.UnmarshalVT(encodedOp)
-		})
-	})
-}
-
-// DecodeBatch decodes a log entry. Its commands, their changes with their operations, and its interests are in slabs.
-func DecodeBatch(encoded []byte) (*Batch, error) {
-	var (
-		commands  slab.Of[Command]
-		changes   slab.Of[changeMemory]
-		interests slab.Of[Interest]
-	)
-	b := &Batch{}
-	addInterest := func(interest []byte) error {
-		in := interests.New()
-		b.AddedInterests = append(b.AddedInterests, in)
-		return in.UnmarshalVT(interest)
-	}
-	decodeOthers := func(fields []byte) error {
-		return decodeAround(fields, batchAddedInterestsField, b.UnmarshalVT, addInterest)
-	}
-	if n := countField(encoded, batchCommandsField); n > 0 {
-		b.Commands = make([]*Command, 0, n)
-	}
-	return b, decodeAround(encoded, batchCommandsField, decodeOthers, func(command []byte) error {
-		c := commands.New()
-		b.Commands = append(b.Commands, c)
-		return decodeAround(command, changeField, c.UnmarshalVT, func(change []byte) error {
-			return decodeChange(change, &c.Change, changes.New)
 		})
 	})
 }

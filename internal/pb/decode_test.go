@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 )
 
@@ -27,91 +28,62 @@ func sampleUplink() *Uplink {
 	return up
 }
 
-func sampleBatch() *Batch {
-	b := &Batch{Epoch: 2, AddedInterests: []*Interest{{Session: 1, Name: "/a"}, {}}, RemovedInterests: []*Interest{{Name: "/b"}}, Time: 5}
-	for _, c := range sampleChanges() {
-		b.Commands = append(b.Commands, &Command{Session: 1, Request: 2, Invalidated: []string{"/a"}, Change: c, BriefError: true})
-	}
-	return b
-}
-
-// checkDecoders holds each decoder to the generated one, and reports whether the bytes were any message.
-func checkDecoders(t *testing.T, encoded []byte) (isValid bool) {
+// checkDecoder holds the decoder to the generated one, and reports whether the bytes were a message.
+func checkDecoder(t *testing.T, encoded []byte) (isValid bool) {
 	t.Helper()
-	check := func(want, got interface {
-		Message
-		proto.Message
-	}, err error) {
-		wantErr := want.UnmarshalVT(encoded)
-		if (err == nil) != (wantErr == nil) || err == nil && !(proto.Equal(got, want) && bytes.Equal(Encode(got), Encode(want))) {
-			t.Fatalf("%x gave %v and %v, not %v and %v", encoded, got, err, want, wantErr)
-		}
-		isValid = isValid || err == nil
-	}
-	scratch := slices.Clone(encoded)
+	frame := slices.Clone(encoded)
 	up := newReceivedUplink()
 	defer up.Release()
-	upErr := up.decode(scratch)
-	batch, batchErr := DecodeBatch(scratch)
-	clear(scratch) // as the next frame would overwrite it
-	check(&Uplink{}, &up.Uplink, upErr)
-	check(&Batch{}, batch, batchErr)
-	return isValid
+	err := up.decode(frame)
+	clear(frame) // as the next would overwrite it
+	got, want := &up.Uplink, &Uplink{}
+	wantErr := want.UnmarshalVT(encoded)
+	if (err == nil) != (wantErr == nil) || err == nil && !(proto.Equal(got, want) && bytes.Equal(Encode(got), Encode(want))) {
+		t.Fatalf("%x gave %v and %v, not %v and %v", encoded, got, err, want, wantErr)
+	}
+	return err == nil
 }
 
-func samples() [][]byte { return [][]byte{Encode(sampleUplink()), Encode(sampleBatch())} }
-
-func TestDecodersAgreeWithTheGeneratedOnesOnDamagedMessages(t *testing.T) {
+func TestTheDecoderAgreesWithTheGeneratedOneOnDamagedBatches(t *testing.T) {
 	r := rand.New(rand.NewPCG(1, 2))
 	valid := 0
-	for range 20_000 {
-		for _, encoded := range samples() {
-			for range r.IntN(3) {
-				switch at := r.IntN(len(encoded)); r.IntN(4) {
-				case 0:
-					encoded[at] = byte(r.Uint32())
-				case 1:
-					encoded[at] ^= 1 << r.IntN(8)
-				case 2:
-					encoded[at] = encoded[r.IntN(len(encoded))]
-				case 3:
-					encoded = append(encoded, encoded[at:]...)
-				}
-			}
-			if checkDecoders(t, encoded) {
-				valid++
+	for range 30_000 {
+		encoded := Encode(sampleUplink())
+		for range r.IntN(3) {
+			switch at := r.IntN(len(encoded)); r.IntN(4) {
+			case 0:
+				encoded[at] = byte(r.Uint32())
+			case 1:
+				encoded[at] ^= 1 << r.IntN(8)
+			case 2:
+				encoded[at] = encoded[r.IntN(len(encoded))]
+			case 3:
+				encoded = append(encoded, encoded[at:]...)
 			}
 		}
+		if checkDecoder(t, encoded) {
+			valid++
+		}
 	}
-	if valid < 15_000 {
-		t.Errorf("only %d messages decoded", valid)
+	if valid < 12_000 {
+		t.Errorf("only %d batches decoded", valid)
 	}
 }
 
-func TestDecodersMergeAPartThatComesTwice(t *testing.T) {
-	twice := func(field byte, value []byte) []byte {
-		one := append([]byte{field<<3 | 2, byte(len(value))}, value...)
-		return append(one, one...)
+func TestTheDecoderMergesAPartThatComesTwice(t *testing.T) {
+	field := func(number protowire.Number, value []byte) []byte {
+		return protowire.AppendBytes(protowire.AppendTag(nil, number, protowire.BytesType), value)
 	}
-	within := func(field byte, value []byte) []byte {
-		return slices.Concat([]byte{field<<3 | 2, byte(len(value)) | 0x80, byte(len(value) >> 7)}, value)
-	}
+	twice := func(number protowire.Number, value []byte) []byte { return bytes.Repeat(field(number, value), 2) }
 	change := twice(changeTxnField, twice(txnOpsField, Encode(&Op{Path: "/a"})))
-	for _, encoded := range [][]byte{
-		within(uplinkCallsField, twice(callRequestField, twice(changeField, change))),
-		within(batchCommandsField, twice(changeField, change)),
-	} {
-		if !checkDecoders(t, encoded) {
-			t.Errorf("%x is no message", encoded)
-		}
+	if encoded := twice(uplinkCallsField, twice(callRequestField, twice(changeField, change))); !checkDecoder(t, encoded) {
+		t.Errorf("%x is no batch", encoded)
 	}
 }
 
-func FuzzDecoders(f *testing.F) {
-	for _, encoded := range samples() {
-		f.Add(encoded)
-	}
-	f.Fuzz(func(t *testing.T, encoded []byte) { checkDecoders(t, encoded) })
+func FuzzUplinkDecoder(f *testing.F) {
+	f.Add(Encode(sampleUplink()))
+	f.Fuzz(func(t *testing.T, encoded []byte) { checkDecoder(t, encoded) })
 }
 
 func TestADetachedCallIsTheSame(t *testing.T) {

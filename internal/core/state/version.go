@@ -44,8 +44,8 @@ func (s *View) VersionToPropose() uint32 {
 // DecodeEntry decodes the data of a log entry for Apply. It fails with
 // version.ErrUnsupported unless this program understands all of it (V2).
 func DecodeEntry(data []byte) (*pb.Batch, error) {
-	b, err := pb.DecodeBatch(data)
-	if err != nil {
+	b := &pb.Batch{}
+	if err := b.UnmarshalVT(data); err != nil {
 		return nil, fmt.Errorf("%w: it does not decode: %w", version.ErrUnsupported, err)
 	}
 	if err := version.CheckCell(b.Version); err != nil { // mutant:V2-DecodeEntry
