@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/server/tuning"
+	"github.com/tallowmere/bastion/internal/version"
 )
 
 // These are far more than the processor's caches hold, and yet quick to make.
@@ -44,11 +45,11 @@ func benchOpen(nonce uint64) *pb.Open {
 	return &pb.Open{Nonce: nonce, Principal: &pb.Principal{Name: "worker"}}
 }
 
-func newChangeBench(b *testing.B) *changeBench {
+func newChangeBench(b *testing.B, cacheLease time.Duration) *changeBench {
 	reserve.Do(func() { tuning.ReserveHugePages(8 << 30) })
 	r := &changeBench{cell: newCell(b), dice: rand.New(rand.NewPCG(1, 0)), noise: make([]byte, 256<<20)}
 	r.state = state.New()
-	r.state.Apply(0, &pb.Batch{Version: state.SumVersion})
+	r.state.Apply(0, &pb.Batch{Version: version.Cell.Newest})
 	admin := r.force(&pb.Command{Open: &pb.Open{Principal: administrator}}).Opened.Token
 	r.forceChange(admin, txn(&pb.Op{Kind: pb.Op_WRITE, Path: pb.ListDir + "/fleet", Parents: true, Contents: []byte("worker\n")}))
 	r.forceChange(admin, txn(&pb.Op{Kind: pb.Op_SET_ACL, Path: "/", Acl: &pb.ACL{Read: "fleet", Write: "fleet"}}))
@@ -61,7 +62,7 @@ func newChangeBench(b *testing.B) *changeBench {
 		r.forceChange(token, r.join())
 	}
 	for range benchSessions / 100 {
-		r.state.Apply(r.term, &pb.Batch{Version: state.SumVersion, Basis: r.state.Sum(), AddedInterests: r.interests(1000)})
+		r.state.Apply(r.term, &pb.Batch{Version: version.Cell.Newest, Basis: r.state.Sum(), AddedInterests: r.interests(1000)})
 	}
 	for range 100_000 {
 		token := r.tokens[r.dice.IntN(benchLockers)]
@@ -71,7 +72,7 @@ func newChangeBench(b *testing.B) *changeBench {
 	r.saveChanges()
 	r.term++
 	r.log = nil
-	r.leases = &pb.Leases{Session: int64(time.Hour), Cache: int64(time.Hour / 2), Grace: int64(pb.DefaultGrace)}
+	r.leases = &pb.Leases{Session: int64(time.Hour), Cache: int64(cacheLease), Grace: int64(pb.DefaultGrace)}
 	r.force(&pb.Command{Leases: r.leases})
 	r.master = master.New(r.now, r.state.Epoch(r.term), r.state, master.Config{Leases: r.leases}, nil, &master.WaitHistory{})
 	for l := range master.LinkID(benchLinks) {
@@ -88,7 +89,7 @@ func newChangeBench(b *testing.B) *changeBench {
 
 // force applies a command without the master.
 func (r *changeBench) force(c *pb.Command) state.Outcome {
-	return r.state.Apply(r.term, &pb.Batch{Epoch: r.state.Epoch(r.term), Version: state.SumVersion, Basis: r.state.Sum(), Commands: []*pb.Command{c}})[0]
+	return r.state.Apply(r.term, &pb.Batch{Epoch: r.state.Epoch(r.term), Version: version.Cell.Newest, Time: 1, Basis: r.state.Sum(), Commands: []*pb.Command{c}})[0]
 }
 
 func (r *changeBench) forceChange(token uint64, change *pb.Change) {
@@ -141,6 +142,7 @@ func (r *changeBench) uplink(token uint64, up *pb.Uplink) *pb.Uplink {
 	up.Epoch = r.master.Epoch()
 	up.Tracker = token%benchLinks + 1
 	up.Tracked = true
+	up.ProxyId = up.Tracker
 	return up
 }
 
@@ -249,7 +251,7 @@ func (r *changeBench) acknowledge(_ master.LinkID, d *pb.Downlink) {
 // BenchmarkChanges is for how long a change keeps the coordinator at each stage, when memory is cold. An iteration is a
 // tenth of a second of the region workload, and it reports the median. Run it with -benchtime 30x.
 func BenchmarkChanges(b *testing.B) {
-	r := newChangeBench(b)
+	r := newChangeBench(b, time.Hour/2)
 	for _, uncachedWrites := range []int{16, 46, 500} {
 		b.Run(fmt.Sprint("writes=", uncachedWrites), func(b *testing.B) {
 			r.t = b

@@ -13,6 +13,7 @@ import (
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/server/tuning"
 	"github.com/tallowmere/bastion/internal/server/workers"
+	"github.com/tallowmere/bastion/internal/version"
 )
 
 const (
@@ -41,7 +42,7 @@ func newRegion(b *testing.B) *region {
 	reserve.Do(func() { tuning.ReserveHugePages(8 << 30) })
 	r := &region{cell: newCell(b), dice: rand.New(rand.NewPCG(1, 0)), acks: map[master.LinkID]*pb.Uplink{}}
 	r.state = state.New()
-	r.state.Apply(0, &pb.Batch{Version: state.SumVersion})
+	r.state.Apply(0, &pb.Batch{Version: version.Cell.Newest})
 	r.takeOver(master.Shards{})
 	r.openBare(regionSessions)
 	for _, sess := range r.state.Sessions.Slots() {
@@ -51,7 +52,7 @@ func newRegion(b *testing.B) *region {
 		write := r.write(file)
 		command := &pb.Command{Session: r.tokens[0], Request: write.Id, Change: write.Change}
 		command.Invalidated = r.state.Touches(command)
-		r.state.Apply(r.term, &pb.Batch{Epoch: r.master.Epoch(), Version: state.SumVersion, Basis: r.state.Sum(), Commands: []*pb.Command{command}})
+		r.state.Apply(r.term, &pb.Batch{Epoch: r.master.Epoch(), Version: version.Cell.Newest, Basis: r.state.Sum(), Commands: []*pb.Command{command}})
 	}
 	r.state.TakeChanges()
 	if size := r.state.Size(); size.Nodes < regionFiles || len(r.tokens) != regionSessions {
