@@ -122,15 +122,15 @@ func (d *draft) checkCap() *pb.Error {
 	after := cell.total()
 	after.add(changed.total(), +1)
 	over := limit.excess(after)
-	if d.state.meta.version >= FreeingVersion && d.onlyFrees() {
+	refusal := d.checkGrowth(limit, &changed)
+	switch {
+	case refusal == nil && over == (Footprint{}):
+		return nil
+	case d.state.meta.version >= FreeingVersion && d.onlyFrees():
 		d.keepFootprints(over)
 		return nil
-	}
-	if err := d.checkGrowth(limit, &changed); err != nil {
-		return err
-	}
-	if d.state.meta.version < ownGrowthVersion || over == (Footprint{}) {
-		return nil
+	case refusal != nil || d.state.meta.version < ownGrowthVersion:
+		return refusal
 	}
 	return d.checkBorrowing(limit, over)
 }
