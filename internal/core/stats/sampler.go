@@ -14,6 +14,9 @@ const samplesPerStride = 256
 //
 // The zero value is ready, and always picks alike.
 type Sampler struct {
+	// Peers is how many others feed the same summary. Together they then take as many samples as one would.
+	Peers int
+
 	skip     int // events to pass over before the next sample
 	halvings int // of the chance that an event is picked
 	taken    int // at that chance
@@ -29,7 +32,7 @@ func (s *Sampler) Skip() bool {
 // Take returns how many events the one just picked stands for.
 func (s *Sampler) Take() (weight float64) {
 	weight = math.Ldexp(1, s.halvings)
-	if s.taken++; s.taken == samplesPerStride {
+	if s.taken++; s.taken*(1+s.Peers) >= samplesPerStride {
 		s.taken = 0
 		s.halvings++
 	}
