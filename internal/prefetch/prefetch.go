@@ -20,6 +20,13 @@ func Object[T any](p *T) {
 	}
 }
 
+// Start asks for so many of an object's first bytes.
+func Start[T any](p *T, bytes uintptr) {
+	if p != nil {
+		lines(uintptr(unsafe.Pointer(p)), bytes)
+	}
+}
+
 // Slice asks for the items of a slice.
 func Slice[T any](s []T) {
 	if len(s) > 0 {

@@ -22,7 +22,7 @@ func (in *intake) prefetch(calls []linkCall) {
 		}
 	}
 	in.prefetcher.Paths()
-	in.sessions.Prefetch(in.prefetcher.ForAdmission(in.state))
+	in.prefetcher.ForAdmission(in.state)
 }
 
 // prefetchAdmitted takes each index of the calls that the shards have passed on in turn.
@@ -40,10 +40,13 @@ func (m *Master) prefetchAdmitted(calls []passedCall, i int) {
 			m.scheduler.sessions.writers.Prefetch(c.change.own.Session)
 		}
 	}
-	for _, path := range m.prefetcher.Paths() {
-		m.invalidator.pending.stripeOf(path).Prefetch(path)
+	cachers := m.prefetcher.ForInvalidation(&m.state.View)
+	for _, c := range part {
+		for _, name := range prefetch.FirstPart(c.touches, len(change{}.fewNames)) {
+			m.invalidator.pending.stripeOf(name).Prefetch(name)
+		}
 	}
-	m.sessions.Prefetch(m.prefetcher.ForAdmission(&m.state.View))
+	m.sessions.Prefetch(cachers)
 }
 
 // prefetchChanges asks for changes that have been waiting, as far as their commands.

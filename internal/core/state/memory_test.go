@@ -346,7 +346,7 @@ func TestATopicGivesBackTheRoomOfThoseWhoLeft(t *testing.T) {
 	for _, token := range crowd {
 		f.expire(token)
 	}
-	topic, account := f.Interests.topics.bySlot.at(f.Lookup(shortPath(0)).topic), f.Accounts.byName[longestPrincipal.Name]
+	topic, account := f.Interests.topics.bySlot.at(f.Interests.topics.find(shortPath(0))), f.Accounts.byName[longestPrincipal.Name]
 	if cap(topic.sessions) > 16 || cap(account.sessions) > 16 {
 		t.Errorf("for one session, its topic has room for %d and its account for %d", cap(topic.sessions), cap(account.sessions))
 	}

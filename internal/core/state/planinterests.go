@@ -22,8 +22,7 @@ func (s *State) findInterests(found []foundInterest, all []*pb.Interest, areLost
 			prefetch.Object(in)
 		}
 		for _, in := range part {
-			p.tokens = append(p.tokens, in.Session)
-			p.names = append(p.names, in.Name)
+			p.Interest(in.Session, in.Name)
 		}
 		p.Prefetch(&s.View)
 		if areLost {

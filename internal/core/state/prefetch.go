@@ -1,6 +1,10 @@
 package state
 
 import (
+	"unsafe"
+
+	"github.com/tallowmere/bastion/internal/name"
+	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/prefetch"
 )
 
@@ -15,44 +19,74 @@ type Prefetcher struct {
 	paths  []string // of nodes
 	names  []string // of topics
 
+	read       []string // names whose nodes have yet to be put among the paths
+	interested []int    // in tokens
+
 	// Each of these has an item for each of the above, in the same order.
 	tokenHashes, pathHashes, nameHashes []uint32
 	sessions                            []*Session // likely to be those, or nil
 	items                               []packedNode
 	topics                              []*topic
 
-	slots []int32 // of the sessions that are not nil
+	slots []int32 // of the sessions, or -1
 }
 
-// Sessions notes sessions that will be needed.
-func (p *Prefetcher) Sessions(tokens ...uint64) { p.tokens = append(p.tokens, tokens...) }
+// Session notes one whose own record will be needed.
+func (p *Prefetcher) Session(token uint64) { p.tokens = append(p.tokens, token) }
 
-// Names notes names that will be read, or in which an interest will be gained.
-func (p *Prefetcher) Names(names ...string) {
-	p.paths = append(p.paths, names...)
-	p.names = append(p.names, names...)
+// Node notes a name that will be read.
+func (p *Prefetcher) Node(of string) { p.read = append(p.read, of) }
+
+// Topic notes a name whose cachers will be looked at.
+func (p *Prefetcher) Topic(of string) { p.names = append(p.names, of) }
+
+// Interest notes a session and a topic, and that its interest in that will be looked for.
+func (p *Prefetcher) Interest(token uint64, of string) {
+	p.interested = append(p.interested, len(p.tokens))
+	p.Session(token)
+	p.Topic(of)
 }
 
-// Prefetch asks for what has been noted. It returns the likely slots of the sessions
-// that are open, in a slice that is good until the next call.
-func (p *Prefetcher) Prefetch(s *View) []int32 {
-	p.find(s)
-	if len(p.topics) > 0 {
-		p.prefetchInterests()
+// Checks notes the holders of some sequencers. Go's maps cannot be prefetched, but lookups that come close together overlap.
+func (p *Prefetcher) Checks(s *View, all []*pb.Sequencer) {
+	claims := &s.Locks.claims
+	for _, seq := range all {
+		prefetch.String(seq.Path)
+		prefetch.Object(claims.granted[seq.Number])
+		claims.grants.has(seq.Number)
 	}
-	return p.slots
-}
-
-func (p *Prefetcher) prefetchInterests() {
-	for _, sess := range p.sessions {
-		if sess != nil && len(sess.interests) <= PrefetchBatch {
-			prefetch.Slice(sess.interests[:min(len(sess.interests)+1, cap(sess.interests))])
+	for _, seq := range all {
+		if c := claims.granted[seq.Number]; c != nil {
+			prefetch.String(c.path)
+			p.Session(c.Token)
 		}
 	}
 }
 
+// Prefetch asks for what has been noted.
+func (p *Prefetcher) Prefetch(s *View) {
+	for _, of := range p.read {
+		path, _ := name.Parse(of)
+		p.paths = append(p.paths, path)
+	}
+	p.read = emptied(p.read)
+	p.find(s, ownRecord)
+	for _, i := range p.interested {
+		if sess := p.sessions[i]; sess != nil && len(sess.interests) <= PrefetchBatch {
+			prefetch.Slice(sess.interests[:min(len(sess.interests)+1, cap(sess.interests))])
+		}
+	}
+	p.interested = p.interested[:0]
+}
+
+// How much of a Session is needed, from its start.
+const (
+	ownRecord    = unsafe.Offsetof(Session{}.namesHash) // and where its interests are
+	wholeSession = unsafe.Sizeof(Session{})
+)
+
 // find asks for the sessions, items and topics that have been noted, and forgets the notes. The three take turns, so that none waits.
-func (p *Prefetcher) find(s *View) {
+func (p *Prefetcher) find(s *View, sessionBytes uintptr) {
 	sessions, nodes, topics := &s.Sessions, &s.tree.nodes, &s.Interests.topics
 	prefetchStrings(p.paths)
 	prefetchStrings(p.names)
@@ -70,7 +104,7 @@ func (p *Prefetcher) find(s *View) {
 	p.findSlots(sessions)
 	p.items = nodes.prefetchItems(emptied(p.items), p.pathHashes)
 	p.findTopics(topics)
-	p.findSessions(sessions)
+	p.findSessions(sessions, sessionBytes)
 	nodes.prefetchHeld(p.items)
 	for _, t := range p.topics {
 		if t != nil {
@@ -79,7 +113,6 @@ func (p *Prefetcher) find(s *View) {
 	}
 }
 
-// findSlots leaves -1 for a session that is not open, which findSessions takes out.
 func (p *Prefetcher) findSlots(all *SessionTable) {
 	p.slots = p.slots[:0]
 	for _, hash := range p.tokenHashes {
@@ -88,24 +121,19 @@ func (p *Prefetcher) findSlots(all *SessionTable) {
 	all.prefetchSlots(p.slots)
 }
 
-func (p *Prefetcher) findSessions(all *SessionTable) {
+func (p *Prefetcher) findSessions(all *SessionTable, bytes uintptr) {
 	p.sessions = emptied(p.sessions)
-	open := p.slots[:0]
 	for _, slot := range p.slots {
 		sess := all.inSlot(slot)
 		p.sessions = append(p.sessions, sess)
-		if sess != nil {
-			prefetch.Object(sess)
-			open = append(open, slot)
-		}
+		prefetch.Start(sess, bytes)
 	}
-	p.slots = open
 }
 
 func (p *Prefetcher) findTopics(all *topicSet) {
 	p.topics = emptied(p.topics)
 	for _, hash := range p.nameHashes {
-		t := all.inSlot(all.byName.likely(hash))
+		t := all.inSlot(all.byName.likelyOrAbsent(hash))
 		p.topics = append(p.topics, t)
 		prefetch.Object(t)
 	}
@@ -138,7 +166,7 @@ func (st *SessionTable) prefetchSlots(slots []int32) {
 
 func (st *SessionTable) prefetchSessions(slots []int32) {
 	for _, slot := range slots {
-		prefetch.Object(st.inSlot(slot))
+		prefetch.Start(st.inSlot(slot), ownRecord)
 	}
 }
 
@@ -147,7 +175,7 @@ func (x *hashIndex) prefetchBucket(hash uint32) {
 	prefetch.Slice(s.buckets[s.home(hash):min(s.home(hash)+2, len(s.buckets))])
 }
 
-// prefetchNames asks for all that is needed to find names, or that they are absent. It appends their hashes.
+// prefetchNames asks for the buckets of some names, and appends their hashes.
 func (x *hashIndex) prefetchNames(hashes []uint32, names []string) []uint32 {
 	for _, of := range names {
 		hashes = append(hashes, x.prefetchName(of))
@@ -158,15 +186,28 @@ func (x *hashIndex) prefetchNames(hashes []uint32, names []string) []uint32 {
 func (x *hashIndex) prefetchName(of string) (hash uint32) {
 	hash = x.hashName(of)
 	x.prefetchBucket(hash)
+	return hash
+}
+
+// prefetchParity asks for what it takes to add or remove a slot, or to be sure of its absence.
+func (x *hashIndex) prefetchParity(hash uint32) {
 	s := x.shard(hash)
 	prefetch.Object(&s.parity[s.home(hash)/groupBuckets])
-	return hash
+}
+
+// likelyOrAbsent is likely, and asks for the parity if there is no such slot.
+func (x *hashIndex) likelyOrAbsent(hash uint32) int32 {
+	slot := x.likely(hash)
+	if slot < 0 {
+		x.prefetchParity(hash)
+	}
+	return slot
 }
 
 // prefetchItems appends the items that are likely to have some hashes, or nils.
 func (t *nodeTable) prefetchItems(items []packedNode, hashes []uint32) []packedNode {
 	for _, hash := range hashes {
-		item := t.items.at(t.byPath.likely(hash))
+		item := t.items.at(t.byPath.likelyOrAbsent(hash))
 		items = append(items, item)
 		prefetch.Slice(item)
 	}

@@ -38,8 +38,14 @@ func (p *WritePrefetcher) Add(token uint64, c *pb.Change) {
 	prefetch.Object(c)
 }
 
-// AddTouched notes names that are about to be invalidated, for ForAdmission.
-func (p *WritePrefetcher) AddTouched(names []string) { p.paths = append(p.paths, few(names)...) }
+// AddTouched notes names that are about to be invalidated, for ForInvalidation.
+func (p *WritePrefetcher) AddTouched(names []string) {
+	for _, of := range few(names) {
+		prefetch.String(of)
+		p.Node(of)
+		p.Topic(of)
+	}
+}
 
 // Paths asks for the changes that have been noted, and returns the paths that they name. ForAdmission must follow, and takes the slice back.
 func (p *WritePrefetcher) Paths() []string {
@@ -110,9 +116,8 @@ func (p *WritePrefetcher) ForEncoding(commands []*pb.Command) {
 	p.changes = emptied(p.changes)
 }
 
-// ForAdmission asks for all that a master needs to draft the changes, and to list their names' cachers.
-// It returns the likely slots of their sessions and of those cachers, in a slice that is good until the next call.
-func (p *WritePrefetcher) ForAdmission(s *View) []int32 {
+// ForAdmission asks for all that a master needs to draft the changes, and to see whether their names have cachers.
+func (p *WritePrefetcher) ForAdmission(s *View) {
 	p.names = append(p.names, p.paths...)
 	for _, path := range p.linked {
 		if i := strings.LastIndexByte(path, '/'); i > 0 {
@@ -120,13 +125,20 @@ func (p *WritePrefetcher) ForAdmission(s *View) []int32 {
 			p.names = append(p.names, path[:i+1]) // its listing
 		}
 	}
-	p.find(s)
+	p.find(s, wholeSession)
+	p.prefetchLanes()
+	p.changes = emptied(p.changes)
+}
+
+// ForInvalidation asks for all that it takes to list the cachers of the names that were touched.
+// It returns their likely slots, in a slice that is good until the next call.
+func (p *WritePrefetcher) ForInvalidation(s *View) []int32 {
+	p.Prefetch(s)
 	for _, t := range p.topics {
 		if t != nil {
 			prefetch.Slice(t.sessions)
 		}
 	}
-	p.prefetchLanes()
 	p.cachers = p.cachers[:0]
 	for _, t := range p.topics {
 		if t != nil {
@@ -135,8 +147,6 @@ func (p *WritePrefetcher) ForAdmission(s *View) []int32 {
 	}
 	s.Sessions.prefetchSlots(p.cachers)
 	s.Sessions.prefetchSessions(p.cachers)
-	p.changes = emptied(p.changes)
-	p.cachers = append(p.cachers, p.slots...)
 	return p.cachers
 }
 
@@ -183,7 +193,7 @@ func (p *WritePrefetcher) forCommands(s *View, commands []*pb.Command) {
 	}
 	p.addParents(s, p.paths)
 	p.prefetchContents()
-	p.find(s)
+	p.find(s, wholeSession)
 	p.prefetchLanes()
 	s.changes.prefetchPlaces(p.items)
 	p.changes = emptied(p.changes)
@@ -266,7 +276,7 @@ func (p *WritePrefetcher) forEnds(s *View, ending []*Session) {
 	}
 	prefetchStrings(p.paths)
 	p.addParents(s, p.paths)
-	p.find(s)
+	p.find(s, wholeSession)
 }
 
 // forDrops asks for what it takes to remove a session from each of the dropped topics: the one of its last
@@ -287,6 +297,9 @@ func (p *WritePrefetcher) forDrops(s *View) {
 	}
 	prefetchStrings(p.names)
 	p.nameHashes = s.Interests.topics.byName.prefetchNames(p.nameHashes[:0], p.names)
+	for _, hash := range p.nameHashes {
+		s.Interests.topics.byName.prefetchParity(hash)
+	}
 	p.names = emptied(p.names)
 	p.dropped = emptied(p.dropped)
 	s.Sessions.prefetchSlots(p.cachers)
@@ -316,7 +329,7 @@ func (it *InterestTable) prefetchDrops(interests []interest) {
 	it.sessions.prefetchSlots(slots)
 	for _, in := range interests {
 		if t := it.topics.inSlot(in.topic); t != nil && len(t.sessions) == 1 {
-			it.topics.byName.prefetchName(t.name)
+			it.topics.byName.prefetchParity(it.topics.byName.prefetchName(t.name))
 		}
 	}
 	it.sessions.prefetchInterests(slots)
@@ -339,8 +352,8 @@ func (st *SessionTable) prefetchInterests(slots []int32) {
 
 // prefetchRecords asks for all that the records of some sessions hold.
 func (p *Prefetcher) prefetchRecords(s *View, tokens []uint64) {
-	p.Sessions(tokens...)
-	p.find(s)
+	p.tokens = append(p.tokens, tokens...)
+	p.find(s, wholeSession)
 	p.sessions = slices.DeleteFunc(p.sessions, func(sess *Session) bool { return sess == nil })
 	for _, sess := range p.sessions {
 		prefetch.Slice(few(sess.lanes))
@@ -368,21 +381,6 @@ func prefetchChangedNodes(nodes []changedNode) {
 	for _, c := range nodes {
 		if c.node != nil {
 			prefetch.String(c.node.contents)
-		}
-	}
-}
-
-// PrefetchChecks asks for what Check will need. Go's maps cannot be prefetched, but lookups that come close together overlap.
-func (lt *LockTable) PrefetchChecks(all []*pb.Sequencer) {
-	for _, seq := range all {
-		prefetch.String(seq.Path)
-		prefetch.Object(lt.claims.granted[seq.Number])
-		lt.claims.grants.has(seq.Number)
-	}
-	for _, seq := range all {
-		if c := lt.claims.granted[seq.Number]; c != nil {
-			prefetch.String(c.path)
-			lt.sessions.byToken.prefetchBucket(lt.sessions.byToken.hashToken(c.Token))
 		}
 	}
 }

@@ -10,16 +10,16 @@ import (
 type Lookup struct {
 	interests *InterestTable
 
+	name     string
 	path     string
 	listing  bool
-	isStaged bool  // so it seems absent, and may not be cached
-	found    node  // zero if the path is absent
-	topic    int32 // or noTopic
+	isStaged bool // so it seems absent, and may not be cached
+	found    node // zero if the path is absent
 }
 
 // Lookup finds a name.
 func (s *View) Lookup(of string) Lookup {
-	l := Lookup{interests: &s.Interests, topic: s.Interests.topics.find(of)}
+	l := Lookup{interests: &s.Interests, name: of}
 	l.path, l.listing = name.Parse(of)
 	if l.isStaged = s.tree.isStaged(l.path); !l.isStaged {
 		s.tree.findInto(l.path, &l.found)
@@ -55,7 +55,7 @@ func (l Lookup) HasInterest(sess *Session, number uint64) bool {
 	if l.isStaged { // mutant:import-uncached
 		return false
 	}
-	i, ok := sess.findTopic(l.topic)
+	i, ok := sess.findTopic(l.interests.topics.find(l.name))
 	return ok && l.interests.verifyInterest(sess, sess.interests[i]) && sess.interests[i].number >= number
 }
 

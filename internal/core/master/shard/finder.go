@@ -29,7 +29,7 @@ func NewFinder(st *state.View, pending pendingNames) Finder {
 type Finding struct {
 	Refusal   *pb.Error // if the session has no right to read the name
 	List      string    // by which it has that right, if any
-	Blocked   bool      // a change keeps the answer out of its cache
+	Blocked   bool      // a change keeps the answer out of its cache; this and the next two are false for a read with no interest
 	Cacheable bool
 	IsPending bool
 	Found     state.Lookup
@@ -38,7 +38,7 @@ type Finding struct {
 // Find looks up a read of a session.
 func (fd *Finder) Find(sess *state.Session, r *Read, f *Finding) {
 	f.Found = fd.state.Lookup(r.Name)
-	fd.permitRead(sess, r.Name, f)
+	fd.permitRead(sess, r.Name, r.Interest, f)
 	f.Cacheable = f.Refusal == nil && mayCache(sess, r.Interest, f)
 }
 
@@ -51,10 +51,12 @@ func (fd *Finder) MayParkFirst(sess *state.Session, r *Read) bool {
 // before all else, and again whenever a read that waited goes on, so neither a
 // known version nor another caller's answer is a way round it.
 //
-// It also finds whether a change keeps the answer out of the session's cache (C3, A2).
-func (fd *Finder) permitRead(sess *state.Session, name string, f *Finding) {
+// For a read that asks for leave to cache, it also finds whether a change keeps the answer out of the session's cache (C3, A2).
+func (fd *Finder) permitRead(sess *state.Session, name string, interest uint64, f *Finding) {
 	f.List, f.Refusal = fd.state.Access.PermitRead(sess, f.Found) // mutant:A1-permitRead
-	f.Blocked, f.IsPending = fd.pending.Blocks(sess, name, f.List)
+	if interest != 0 {
+		f.Blocked, f.IsPending = fd.pending.Blocks(sess, name, f.List)
+	}
 }
 
 // mayCache is the one place where leave to cache is given, to a session that has the right to read.

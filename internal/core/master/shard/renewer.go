@@ -57,7 +57,7 @@ func (s *Shard) StepLeases(now clock.Instant) {
 	}
 	requests := s.leases.Peek(leasesPerStep)
 	for i := range requests {
-		s.lookups.Sessions(requests[i].Token)
+		s.lookups.Session(requests[i].Token)
 	}
 	s.lookups.Prefetch(s.state)
 	for i := range requests {

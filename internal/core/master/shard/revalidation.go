@@ -9,7 +9,8 @@ import (
 // It changes nothing: the client reads the others in the ordinary way.
 func (fd *Finder) Revalidate(sess *state.Session, entries []*pb.Revalidate_Entry) (reply *pb.Reply, absent int) {
 	for _, e := range entries {
-		fd.prefetch.Names(e.Name)
+		fd.prefetch.Node(e.Name)
+		fd.prefetch.Topic(e.Name)
 	}
 	fd.prefetch.Prefetch(fd.state)
 	good := make([]bool, len(entries))
@@ -27,6 +28,6 @@ func (fd *Finder) Revalidate(sess *state.Session, entries []*pb.Revalidate_Entry
 // moment, "unchanged and cacheable".
 func (fd *Finder) stillGood(sess *state.Session, e *pb.Revalidate_Entry, found state.Lookup) bool {
 	f := Finding{Found: found}
-	fd.permitRead(sess, e.Name, &f)
+	fd.permitRead(sess, e.Name, e.Interest, &f)
 	return f.Refusal == nil && mayCache(sess, e.Interest, &f) && found.Version() == e.Version // mutant:C8-stillGood
 }

@@ -184,16 +184,20 @@ func openCalls(queries []Query) {
 func (s *Shard) prefetchQueries(queries []Query) {
 	for i := range queries {
 		q := &queries[i]
-		s.lookups.Sessions(q.Token)
 		prefetch.String(q.Read.GetName())
+		if q.Read.GetInterest() != 0 && !q.IsNewInterest() {
+			s.lookups.Interest(q.Token, q.Read.Name)
+		} else {
+			s.lookups.Session(q.Token)
+		}
 		if check := q.Call.GetRequest().GetCheck(); check != nil {
 			s.checks = append(s.checks, check)
-		} else if q.Read.Read != nil && !q.IsNewInterest() {
-			s.lookups.Names(q.Read.Name)
+		} else if q.Read.Read != nil {
+			s.lookups.Node(q.Read.Name)
 		}
 	}
+	s.lookups.Checks(s.state, s.checks)
 	s.lookups.Prefetch(s.state)
-	s.state.Locks.PrefetchChecks(s.checks)
 	clear(s.checks)
 	s.checks = s.checks[:0]
 }
