@@ -50,6 +50,9 @@ func TestTreeHoldsWhatAMapWouldAndWastesNothing(t *testing.T) {
 			t.Fatalf("round %d: %d nodes take %d items and %d leaves", round, len(want), items, leaves)
 		}
 	}
+	if slabs := &s.tree.nodes.items.slabs; len(slabs.values)-len(slabs.free) != 1 {
+		t.Errorf("the root alone has %d slabs", len(slabs.values)-len(slabs.free))
+	}
 	if held := &s.tree.nodes.held; len(held.free) != len(held.values) || len(s.tree.nodes.acls.byNames) > 0 {
 		t.Error("contents or ACLs have outlasted their nodes")
 	}

@@ -75,6 +75,10 @@ func (p packedNode) header() *packedHeader {
 	return (*packedHeader)(unsafe.Pointer(&p[:headerSize][0]))
 }
 
+// An item that has been freed, and is still in its slab, has no path.
+func (p packedNode) isHole() bool { return p.header().pathLen == 0 }
+func (p packedNode) makeHole()    { *p.header() = packedHeader{} }
+
 // ownExtras is for a node that has them.
 func (p packedNode) ownExtras() *packedExtras {
 	return (*packedExtras)(unsafe.Pointer(&p[:headerSize+extrasSize][headerSize]))
