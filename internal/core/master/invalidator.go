@@ -189,14 +189,10 @@ func (iv *invalidator) acknowledged(now clock.Instant, settled []uint64) *ready 
 	for _, id := range settled {
 		if inv := iv.findActive(id); inv != nil { // it may have ended while this news was on its way
 			found = append(found, inv)
-			prefetch.Object(inv)
 		}
 	}
-	for _, inv := range found {
-		prefetch.Slice(inv.Cachers[max(len(inv.Cachers)-1, 0):])
-		prefetch.Slice(inv.blocked)
-	}
-	for _, inv := range found {
+	for i, inv := range found {
+		prefetchInvalidations(prefetch.Next(found, i))
 		iv.advance(now, inv)
 	}
 	iv.acknowledging = emptied(found)
@@ -216,16 +212,19 @@ func (iv *invalidator) findActive(id uint64) *invalidation {
 func (iv *invalidator) tick(now clock.Instant) *ready {
 	iv.ready.reset()
 	iv.wide.Tick(now)
-	for _, inv := range iv.active {
+	open := 0
+	for i, inv := range iv.active {
+		prefetchInvalidations(prefetch.Next(iv.active, i))
 		iv.advance(now, inv)
 		iv.advanceWide(now, inv)
 		iv.declareWait(now, inv)
+		if inv.open() {
+			iv.active[open], iv.activeIDs[open] = inv, iv.activeIDs[i]
+			open++
+		}
 	}
-	iv.active = slices.DeleteFunc(iv.active, func(inv *invalidation) bool { return !inv.open() })
-	iv.activeIDs = iv.activeIDs[:0]
-	for _, inv := range iv.active {
-		iv.activeIDs = append(iv.activeIDs, inv.Message.Id)
-	}
+	iv.active = slices.Delete(iv.active, open, len(iv.active))
+	iv.activeIDs = iv.activeIDs[:open]
 	iv.review(now)
 	iv.wakeOverdueAbsent(now)
 	return &iv.ready

@@ -49,6 +49,17 @@ func (m *Master) prefetchAdmitted(calls []passedCall, i int) {
 	m.sessions.Prefetch(cachers)
 }
 
+// prefetchInvalidations asks for what it takes to advance them.
+func prefetchInvalidations(all []*invalidation) {
+	for _, inv := range all {
+		prefetch.Object(inv)
+	}
+	for _, inv := range all {
+		prefetch.Slice(inv.Cachers[max(len(inv.Cachers)-1, 0):])
+		prefetch.Slice(inv.blocked)
+	}
+}
+
 // prefetchChanges asks for changes that have been waiting, as far as their commands.
 func prefetchChanges(changes []*change) {
 	for _, ch := range changes {
