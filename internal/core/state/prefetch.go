@@ -29,6 +29,7 @@ type Prefetcher struct {
 	topics                              []*topic
 
 	slots []int32 // of the sessions, or -1
+	list  prefetch.List
 }
 
 // Session notes one whose own record will be needed.
@@ -79,6 +80,15 @@ func (p *Prefetcher) Prefetch(s *View) {
 	p.interested = p.interested[:0]
 }
 
+// Contents follows Prefetch, and asks for those of its files that are in memory.
+func (p *Prefetcher) Contents(s *View) {
+	for _, item := range p.items {
+		if held := s.tree.nodes.heldBy(item); held != nil {
+			prefetch.String(*held)
+		}
+	}
+}
+
 // How much of a Session is needed, from its start.
 const (
 	ownRecord    = unsafe.Offsetof(Session{}.namesHash) // and where its interests are
@@ -87,30 +97,34 @@ const (
 
 // find asks for the sessions, items and topics that have been noted, and forgets the notes. The three take turns, so that none waits.
 func (p *Prefetcher) find(s *View, sessionBytes uintptr) {
-	sessions, nodes, topics := &s.Sessions, &s.tree.nodes, &s.Interests.topics
+	sessions, nodes, topics, l := &s.Sessions, &s.tree.nodes, &s.Interests.topics, &p.list
 	prefetchStrings(p.paths)
 	prefetchStrings(p.names)
 	p.tokenHashes = p.tokenHashes[:0]
 	for _, token := range p.tokens {
 		p.tokenHashes = append(p.tokenHashes, sessions.byToken.hashToken(token))
-		sessions.byToken.prefetchBucket(sessions.byToken.hashToken(token))
+		prefetch.AddSlice(l, sessions.byToken.likelyBuckets(sessions.byToken.hashToken(token)))
 	}
-	p.pathHashes = nodes.byPath.prefetchNames(p.pathHashes[:0], p.paths)
-	p.nameHashes = topics.byName.prefetchNames(p.nameHashes[:0], p.names)
+	p.pathHashes = nodes.byPath.listBuckets(l, p.pathHashes[:0], p.paths)
+	p.nameHashes = topics.byName.listBuckets(l, p.nameHashes[:0], p.names)
+	l.Fetch()
 	p.tokens = p.tokens[:0]
 	p.paths = emptied(p.paths)
 	p.names = emptied(p.names)
 
 	p.findSlots(sessions)
-	p.items = nodes.prefetchItems(emptied(p.items), p.pathHashes)
+	p.items = nodes.listItems(l, emptied(p.items), p.pathHashes)
 	p.findTopics(topics)
+	l.Fetch()
+
 	p.findSessions(sessions, sessionBytes)
-	nodes.prefetchHeld(p.items)
+	nodes.listHeld(l, p.items)
 	for _, t := range p.topics {
 		if t != nil {
-			prefetch.String(t.name)
+			prefetch.AddString(l, t.name)
 		}
 	}
+	l.Fetch()
 }
 
 func (p *Prefetcher) findSlots(all *SessionTable) {
@@ -126,16 +140,16 @@ func (p *Prefetcher) findSessions(all *SessionTable, bytes uintptr) {
 	for _, slot := range p.slots {
 		sess := all.inSlot(slot)
 		p.sessions = append(p.sessions, sess)
-		prefetch.Start(sess, bytes)
+		prefetch.AddStart(&p.list, sess, bytes)
 	}
 }
 
 func (p *Prefetcher) findTopics(all *topicSet) {
 	p.topics = emptied(p.topics)
 	for _, hash := range p.nameHashes {
-		t := all.inSlot(all.byName.likelyOrAbsent(hash))
+		t := all.inSlot(all.byName.likelyOrAbsent(&p.list, hash))
 		p.topics = append(p.topics, t)
-		prefetch.Object(t)
+		prefetch.AddObject(&p.list, t)
 	}
 }
 
@@ -170,65 +184,81 @@ func (st *SessionTable) prefetchSessions(slots []int32) {
 	}
 }
 
-func (x *hashIndex) prefetchBucket(hash uint32) {
+// likelyBuckets returns those in which a search is likely to end.
+func (x *hashIndex) likelyBuckets(hash uint32) []bucket {
 	s := x.shard(hash)
-	prefetch.Slice(s.buckets[s.home(hash):min(s.home(hash)+2, len(s.buckets))])
+	return s.buckets[s.home(hash):min(s.home(hash)+2, len(s.buckets))]
 }
 
-// prefetchNames asks for the buckets of some names, and appends their hashes.
-func (x *hashIndex) prefetchNames(hashes []uint32, names []string) []uint32 {
+// likelyParity returns that which it takes to add or remove a slot, or to be sure of its absence.
+func (x *hashIndex) likelyParity(hash uint32) *uint32 {
+	s := x.shard(hash)
+	return &s.parity[s.home(hash)/groupBuckets]
+}
+
+func (x *hashIndex) prefetchBucket(hash uint32) { prefetch.Slice(x.likelyBuckets(hash)) }
+
+// listBuckets adds the buckets of some names to a list, and appends their hashes.
+func (x *hashIndex) listBuckets(l *prefetch.List, hashes []uint32, names []string) []uint32 {
 	for _, of := range names {
-		hashes = append(hashes, x.prefetchName(of))
+		hash := x.hashName(of)
+		hashes = append(hashes, hash)
+		prefetch.AddSlice(l, x.likelyBuckets(hash))
 	}
 	return hashes
 }
 
-func (x *hashIndex) prefetchName(of string) (hash uint32) {
-	hash = x.hashName(of)
-	x.prefetchBucket(hash)
-	return hash
+// listForRemoval adds all that it takes to remove a name.
+func (x *hashIndex) listForRemoval(l *prefetch.List, of string) {
+	hash := x.hashName(of)
+	prefetch.AddSlice(l, x.likelyBuckets(hash))
+	prefetch.AddObject(l, x.likelyParity(hash))
 }
 
-// prefetchParity asks for what it takes to add or remove a slot, or to be sure of its absence.
-func (x *hashIndex) prefetchParity(hash uint32) {
-	s := x.shard(hash)
-	prefetch.Object(&s.parity[s.home(hash)/groupBuckets])
-}
-
-// likelyOrAbsent is likely, and asks for the parity if there is no such slot.
-func (x *hashIndex) likelyOrAbsent(hash uint32) int32 {
+// likelyOrAbsent is likely, and adds the parity to a list if there is no such slot.
+func (x *hashIndex) likelyOrAbsent(l *prefetch.List, hash uint32) int32 {
 	slot := x.likely(hash)
 	if slot < 0 {
-		x.prefetchParity(hash)
+		prefetch.AddObject(l, x.likelyParity(hash))
 	}
 	return slot
 }
 
-// prefetchItems appends the items that are likely to have some hashes, or nils.
-func (t *nodeTable) prefetchItems(items []packedNode, hashes []uint32) []packedNode {
+// listItems appends the items that are likely to have some hashes, or nils, and adds them to a list.
+func (t *nodeTable) listItems(l *prefetch.List, items []packedNode, hashes []uint32) []packedNode {
 	for _, hash := range hashes {
-		item := t.items.at(t.byPath.likelyOrAbsent(hash))
+		item := t.items.at(t.byPath.likelyOrAbsent(l, hash))
 		items = append(items, item)
-		prefetch.Slice(item)
+		prefetch.AddSlice(l, item)
 	}
 	return items
 }
 
-// prefetchHeld asks for the slots of some items' contents, and not for the contents.
-func (t *nodeTable) prefetchHeld(items []packedNode) {
+// heldBy returns the slot of an item's contents, or nil. The item may be nil.
+func (t *nodeTable) heldBy(item packedNode) *string {
+	if item == nil || item.header().held-1 >= uint32(len(t.held.values)) {
+		return nil
+	}
+	return t.held.in(item.header().held)
+}
+
+// listHeld adds the slots of some items' contents, and not the contents.
+func (t *nodeTable) listHeld(l *prefetch.List, items []packedNode) {
 	for _, item := range items {
-		if item != nil && item.header().held-1 < uint32(len(t.held.values)) {
-			prefetch.Object(t.held.in(item.header().held))
-		}
+		prefetch.AddObject(l, t.heldBy(item))
 	}
 }
 
 // prefetchPaths is a Prefetcher for no more than PrefetchBatch nodes, and nothing else.
 func (t *nodeTable) prefetchPaths(paths []string) {
-	var hashes [PrefetchBatch]uint32
-	var items [PrefetchBatch]packedNode
+	var l prefetch.List
 	prefetchStrings(paths)
-	t.prefetchHeld(t.prefetchItems(items[:0], t.byPath.prefetchNames(hashes[:0], paths)))
+	hashes := t.byPath.listBuckets(&l, make([]uint32, 0, PrefetchBatch), paths)
+	l.Fetch()
+	items := t.listItems(&l, make([]packedNode, 0, PrefetchBatch), hashes)
+	l.Fetch()
+	t.listHeld(&l, items)
+	l.Fetch()
 }
 
 func prefetchStrings(all []string) {

@@ -259,7 +259,7 @@ func (p *WritePrefetcher) addParents(s *View, paths []string) {
 		if path != "" {
 			dir, _ := name.Split(path)
 			p.paths = append(p.paths, dir)
-			prefetch.Object(s.tree.readers.slot(dir))
+			prefetch.AddObject(&p.list, s.tree.readers.slot(dir))
 		}
 	}
 }
@@ -296,10 +296,10 @@ func (p *WritePrefetcher) forDrops(s *View) {
 		p.cachers = append(p.cachers, t.sessions[max(len(t.sessions)-p.drops[t], 0)])
 	}
 	prefetchStrings(p.names)
-	p.nameHashes = s.Interests.topics.byName.prefetchNames(p.nameHashes[:0], p.names)
-	for _, hash := range p.nameHashes {
-		s.Interests.topics.byName.prefetchParity(hash)
+	for _, of := range p.names {
+		s.Interests.topics.byName.listForRemoval(&p.list, of)
 	}
+	p.list.Fetch()
 	p.names = emptied(p.names)
 	p.dropped = emptied(p.dropped)
 	s.Sessions.prefetchSlots(p.cachers)
@@ -327,11 +327,13 @@ func (it *InterestTable) prefetchDrops(interests []interest) {
 		slots = append(slots, *last)
 	}
 	it.sessions.prefetchSlots(slots)
+	var l prefetch.List
 	for _, in := range interests {
 		if t := it.topics.inSlot(in.topic); t != nil && len(t.sessions) == 1 {
-			it.topics.byName.prefetchParity(it.topics.byName.prefetchName(t.name))
+			it.topics.byName.listForRemoval(&l, t.name)
 		}
 	}
+	l.Fetch()
 	it.sessions.prefetchInterests(slots)
 }
 
