@@ -35,8 +35,11 @@ const (
 type Fetch struct {
 	Files  []*state.Fetch
 	wanted []*wantedFile // one for each
+	bytes  int           // of those
 	worker *worker
 }
+
+func (f *Fetch) isFull() bool { return len(f.Files) == fetchFiles || f.bytes >= fetchBytes }
 
 // A wantedFile is one whose contents reads wait for, or have lately waited for.
 type wantedFile struct {
@@ -49,6 +52,7 @@ type wantedFile struct {
 type fetchTable struct {
 	byPath    flat.Map[string, *wantedFile]
 	unasked   share.Queue[uint64, *wantedFile] // by session
+	begun     []*Fetch                         // in this turn
 	room      int                              // for more Fetches
 	heldBytes int                              // by reads that have been resumed, and not yet decided
 
@@ -92,32 +96,58 @@ func (rd *reader) awaitContents(sess *state.Session, r shard.Read, file *state.L
 	if w == nil || w.isOver {
 		w = &wantedFile{fetch: file.Fetch()}
 		t.byPath.Set(r.Name, w)
-		t.unasked.Push(sess.Principal(), sess.Token%deferredFlows, w)
+		if isFirst := t.unasked.Len() == 0 && (len(t.begun) == 0 || !t.begun[0].isFull()); isFirst && t.mayAsk() {
+			t.ask(w) // it needs no turn
+		} else {
+			t.unasked.Push(sess.Principal(), sess.Token%deferredFlows, w)
+		}
 		t.unchecked.Push(w)
 	}
 	w.reads = append(w.reads, r)
 }
 
-// askForContents begins as many Fetches as there is room for.
-func (w *worker) askForContents() {
-	for t := &w.reader.fetches; t.room > 0 && t.unasked.Len() > 0 && t.heldBytes < maxHeldBytes; { // mutant:P11-heldBytes
-		n := min(t.unasked.Len(), fetchFiles)
-		f := &Fetch{Files: make([]*state.Fetch, 0, n), wanted: make([]*wantedFile, 0, n), worker: w}
-		for bytes := 0; t.unasked.Len() > 0 && len(f.Files) < n && bytes < fetchBytes; {
-			t.unasked.Pop(func(file *wantedFile) int {
-				if !file.isOver {
-					f.Files = append(f.Files, file.fetch)
-					f.wanted = append(f.wanted, file)
-					bytes += file.fetch.Size()
-				}
-				return fetchCost
-			})
-		}
-		if len(f.Files) > 0 {
-			t.room--
-			w.results.fetches = append(w.results.fetches, f)
-		}
+// filling returns the Fetch of this turn that is not full, or nil.
+func (t *fetchTable) filling() *Fetch {
+	if n := len(t.begun); n > 0 && !t.begun[n-1].isFull() {
+		return t.begun[n-1]
 	}
+	return nil
+}
+
+func (t *fetchTable) mayAsk() bool {
+	return t.filling() != nil || t.room > 0 && t.heldBytes < maxHeldBytes // mutant:P11-heldBytes
+}
+
+// ask adds a file to a Fetch of this turn.
+func (t *fetchTable) ask(file *wantedFile) {
+	const usualFiles = 8
+	f := t.filling()
+	if f == nil {
+		f = &Fetch{Files: make([]*state.Fetch, 0, usualFiles), wanted: make([]*wantedFile, 0, usualFiles)}
+		t.begun = append(t.begun, f)
+		t.room--
+	}
+	f.Files = append(f.Files, file.fetch)
+	f.wanted = append(f.wanted, file)
+	f.bytes += file.fetch.Size()
+}
+
+// askForContents hands over the Fetches of this turn, which are as many as there is room for.
+func (w *worker) askForContents() {
+	t := &w.reader.fetches
+	for t.unasked.Len() > 0 && t.mayAsk() {
+		t.unasked.Pop(func(file *wantedFile) int {
+			if !file.isOver {
+				t.ask(file)
+			}
+			return fetchCost
+		})
+	}
+	for _, f := range t.begun {
+		f.worker = w
+	}
+	w.results.fetches = append(w.results.fetches, t.begun...)
+	t.begun = emptied(t.begun)
 }
 
 // TakeFetches returns those that the shards have asked for since it was last called.
@@ -161,12 +191,24 @@ func (w *worker) takeFetched(f *Fetch) {
 func (t *fetchTable) keep(w *wantedFile) {
 	t.found.Push(w)
 	for t.bytes += w.size(); t.bytes > t.mostBytes; {
+		t.prefetchOldest()
 		oldest := t.found.Pop()
 		t.bytes -= oldest.size()
 		if t.byPath.Get(oldest.fetch.Path) == oldest {
 			t.byPath.Delete(oldest.fetch.Path)
 		}
 		oldest.fetch = nil // it may still be among the unchecked
+	}
+}
+
+// prefetchOldest asks for what it will take to forget the next files, in steps that each follow the last one's pointers.
+func (t *fetchTable) prefetchOldest() {
+	const step = 4
+	if next := t.found.Peek(4*step + 1); len(next) > 4*step {
+		prefetch.Object(next[4*step])
+		prefetch.Object(next[3*step].fetch)
+		prefetch.String(next[2*step].fetch.Path)
+		t.byPath.Prefetch(next[step].fetch.Path)
 	}
 }
 
