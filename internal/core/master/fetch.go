@@ -191,24 +191,12 @@ func (w *worker) takeFetched(f *Fetch) {
 func (t *fetchTable) keep(w *wantedFile) {
 	t.found.Push(w)
 	for t.bytes += w.size(); t.bytes > t.mostBytes; {
-		t.prefetchOldest()
 		oldest := t.found.Pop()
 		t.bytes -= oldest.size()
 		if t.byPath.Get(oldest.fetch.Path) == oldest {
 			t.byPath.Delete(oldest.fetch.Path)
 		}
 		oldest.fetch = nil // it may still be among the unchecked
-	}
-}
-
-// prefetchOldest asks for what it will take to forget the next files, in steps that each follow the last one's pointers.
-func (t *fetchTable) prefetchOldest() {
-	const step = 4
-	if next := t.found.Peek(4*step + 1); len(next) > 4*step {
-		prefetch.Object(next[4*step])
-		prefetch.Object(next[3*step].fetch)
-		prefetch.String(next[2*step].fetch.Path)
-		t.byPath.Prefetch(next[step].fetch.Path)
 	}
 }
 

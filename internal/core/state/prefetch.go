@@ -80,15 +80,6 @@ func (p *Prefetcher) Prefetch(s *View) {
 	p.interested = p.interested[:0]
 }
 
-// Contents follows Prefetch, and asks for those of its files that are in memory.
-func (p *Prefetcher) Contents(s *View) {
-	for _, item := range p.items {
-		if held := s.tree.nodes.heldBy(item); held != nil {
-			prefetch.String(*held)
-		}
-	}
-}
-
 // How much of a Session is needed, from its start.
 const (
 	ownRecord    = unsafe.Offsetof(Session{}.namesHash) // and where its interests are
@@ -234,18 +225,12 @@ func (t *nodeTable) listItems(l *prefetch.List, items []packedNode, hashes []uin
 	return items
 }
 
-// heldBy returns the slot of an item's contents, or nil. The item may be nil.
-func (t *nodeTable) heldBy(item packedNode) *string {
-	if item == nil || item.header().held-1 >= uint32(len(t.held.values)) {
-		return nil
-	}
-	return t.held.in(item.header().held)
-}
-
 // listHeld adds the slots of some items' contents, and not the contents.
 func (t *nodeTable) listHeld(l *prefetch.List, items []packedNode) {
 	for _, item := range items {
-		prefetch.AddObject(l, t.heldBy(item))
+		if item != nil && item.header().held-1 < uint32(len(t.held.values)) {
+			prefetch.AddObject(l, t.held.in(item.header().held))
+		}
 	}
 }
 

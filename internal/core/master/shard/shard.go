@@ -172,7 +172,6 @@ func openCalls(queries []Query) {
 	for i := range queries {
 		prefetch.Object(queries[i].Call.GetRequest().GetRead())
 		prefetch.Object(queries[i].Read.Read)
-		prefetch.Object(queries[i].Read.Fetched)
 	}
 	for i := range queries {
 		if q := &queries[i]; q.Call != nil {
@@ -199,12 +198,6 @@ func (s *Shard) prefetchQueries(queries []Query) {
 	}
 	s.lookups.Checks(s.state, s.checks)
 	s.lookups.Prefetch(s.state)
-	s.lookups.Contents(s.state)
-	for i := range queries {
-		if f := queries[i].Read.Fetched; f != nil {
-			prefetch.Slice(f.Found())
-		}
-	}
 	clear(s.checks)
 	s.checks = s.checks[:0]
 }
