@@ -26,7 +26,7 @@ type origins struct {
 	revision uint64 // the cell's
 	progress func() // is called after each question
 
-	imports       map[uint64]string      // what whyImported has said of the files that each revision made
+	makings       map[uint64]string      // what whyMade has said of the files that each revision made
 	records, past map[string][]mirroring // by the roots of copies: what the tree shows, and what the history does
 }
 
@@ -39,13 +39,14 @@ type mirroring struct {
 
 const (
 	copiedByMirror = "a sequential file that a mirror has copied"
-	unknownOrigin  = "perhaps a sequential file that has been imported: the history does not show how it was made"
+	cameByImport   = "a sequential file that has been imported"
+	unknownOrigin  = "perhaps a sequential file that has been imported or mirrored: the history does not show how it was made"
 )
 
 func newOrigins(c *Client, revision uint64, progress func()) *origins {
 	return &origins{
 		client: c, revision: revision, progress: progress,
-		imports: map[uint64]string{}, records: map[string][]mirroring{}, past: map[string][]mirroring{},
+		makings: map[uint64]string{}, records: map[string][]mirroring{}, past: map[string][]mirroring{},
 	}
 }
 
@@ -64,20 +65,23 @@ func (o *origins) whyNamedElsewhere(ctx context.Context, path string, instance u
 			return all[i].why, nil
 		}
 	}
-	if number > o.revision { // an import would have renamed it
+	if number > 2*o.revision { // as in highestCopied
 		return "", nil
 	}
-	why, isKnown := o.imports[instance]
+	why, isKnown := o.makings[instance]
 	if !isKnown {
-		why, err = o.whyImported(ctx, path, instance)
-		o.imports[instance] = why
+		why, err = o.whyMade(ctx, path, instance)
+		o.makings[instance] = why
 		o.progress()
+	}
+	if why == cameByImport && number > o.revision { // that would have renamed it
+		return "", err
 	}
 	return why, err
 }
 
 // mirrorings returns those of a directory, or at least all that may include a revision.
-// A record that may not be read counts for nothing, since a copy's is as readable as the copy.
+// A record that may not be read counts for nothing. The file's own event then tells.
 func (o *origins) mirrorings(ctx context.Context, root string, revision uint64) (_ []mirroring, err error) {
 	path := name.MirrorRecord(root)
 	if pb.CheckPath(path) != nil {
@@ -149,16 +153,18 @@ func (o *origins) highestCopied(record string) uint64 {
 	return 2 * max(source.Revision, o.revision)
 }
 
-// whyImported returns "" if a file is known to have been made by a write.
-func (o *origins) whyImported(ctx context.Context, path string, instance uint64) (string, error) {
+// whyMade returns "" if a file is known to have been made by a write that was not a mirror's.
+func (o *origins) whyMade(ctx context.Context, path string, instance uint64) (string, error) {
 	for e, err := range o.client.eventsAfter(ctx, path, false, instance-1) {
 		switch {
 		case err != nil:
 			return "", err
+		case e.Detail == pb.MirroredDetail && e.Revision == instance:
+			return copiedByMirror, nil
 		case e.Op == pb.HistoryEvent_PUT && e.Revision == instance: // mutant:H3-written-here
 			return "", nil
 		case e.Op == pb.HistoryEvent_IMPORT:
-			return "a sequential file that has been imported", nil
+			return cameByImport, nil
 		}
 		if e.Revision > instance {
 			break

@@ -44,4 +44,9 @@ func WasRenamed(end string) bool {
 }
 
 // MirrorRecord returns the path of the file that records a mirror's state, beside the root of its copy.
-func MirrorRecord(root string) string { return root + "~mirror" }
+func MirrorRecord(root string) string { return root + recordMark }
+
+// MirrorRoot undoes MirrorRecord, and returns false for a path that is no record's.
+func MirrorRoot(record string) (string, bool) { return strings.CutSuffix(record, recordMark) }
+
+const recordMark = "~mirror"

@@ -19,6 +19,9 @@ const CopyingHistory = "copying the history"
 // ZooKeeperDetail is the detail of an event that makes a ZooKeeper node.
 const ZooKeeperDetail = "a ZooKeeper node"
 
+// MirroredDetail is that of an event by which a mirror makes a file with a name like a sequential one's. Release 0.8 gives none.
+const MirroredDetail = "copied by a mirror"
+
 // ZooKeeperACLDetail is that of a SET_ACL which changes a node's ZooKeeper ACL.
 const ZooKeeperACLDetail = "its ZooKeeper ACL"
 

@@ -58,6 +58,7 @@ var undoMutants = []mutant{
 	{"H3", "a list's old members read a file that it skips", catcher{"history", "TestARevertOpensNoFileThatItSkips"}, edit("H3-skipped", `== ""`, `!= "?"`)},
 	{"H3", "a list's old members read another list on the way", catcher{"history", "TestARevertOfManyListsOpensNoListOnTheWay"}, never("H3-guarded-list")},
 	{"H3", "a list's old members read a file that is made meanwhile", catcher{"history", "TestARevertOpensNoFileThatIsMadeWhileItWrites"}, never("H3-look-again")},
+	{"H3", "it brings back a mirrored item if it cannot see the record", catcher{"mirror", "TestARevertBringsBackNoFinishedItemForACallerWhoCannotSeeTheRecord"}, never("H3-mirrored")},
 	{"H3", "it overlooks a ZooKeeper ACL", catcher{"history", "TestARevertRefusesWhateverZooKeepersClientsHaveChanged"}, never("H3-zookeeper")},
 	{"H3", "a file inherits from a directory that has just been opened", undoMeanwhile, skip("H3-directory")},
 	{"H3", "a full transaction inherits from a directory that has just been opened", catcher{"history", "TestARevertOf128StepsIsAtomicAndStillGuardsItsDirectories"}, never("H3-dirGuard")},

@@ -143,6 +143,7 @@ func (l *eventLog) adopt(events []*pb.HistoryEvent) {
 
 // noteDraft takes one that is about to be committed.
 func (l *eventLog) noteDraft(d *draft) {
+	first, copyRoot := len(l.List), ""
 	l.noteNewDirs(d)
 	for e := range d.shownEdits {
 		old, n := e.old, e.next
@@ -154,11 +155,30 @@ func (l *eventLog) noteDraft(d *draft) {
 			l.noteNewInstance(d, e)
 		case n.generation == d.revision:
 			l.noteChange(pb.HistoryEvent_PUT, d, e.path, old, n)
+			if root, isRecord := name.MirrorRoot(e.path); isRecord {
+				copyRoot = root
+			}
 			if n.aclGeneration == d.revision { // mutant:H1-acl-beside-write
 				l.noteChange(pb.HistoryEvent_SET_ACL, d, e.path, nil, n)
 			}
 		case n.aclGeneration == d.revision, n.zkACL() != old.zkACL():
 			l.noteChange(pb.HistoryEvent_SET_ACL, d, e.path, old, n)
+		}
+	}
+	if copyRoot != "" { // mutant:H3-mirrored
+		markCopies(l.List[first:], copyRoot)
+	}
+}
+
+// markCopies takes the events of a transaction that has written a mirror's record. Those who may read a file can then
+// tell how it was made, though they may not read that record.
+func markCopies(events []*pb.HistoryEvent, root string) {
+	for _, e := range events {
+		if e.Op != pb.HistoryEvent_PUT || e.Old != nil || !name.IsWithin(e.Path, root) {
+			continue
+		}
+		if _, hasNumber := name.NumberInName(e.Path); hasNumber {
+			e.Detail = pb.MirroredDetail
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -64,6 +65,21 @@ func TestKnownIssueAPurgeThatEveryPeerHasForgottenIsNotObeyed(t *testing.T) {
 				return errors.New("the secret is still on the disk of the replica that was down")
 			}
 			return nil
+		})
+	})
+}
+
+// A replica cannot tell them from the events of a past that it is catching up with, which must go at once.
+func TestKnownIssueEventsOfAMasterWhoseClockIsBehindExpireEarly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const age = 10 * time.Minute
+		r := newRig(t, 1, Config{Age: age})
+		then := r.save(change{path: "/f", value: []byte("a"), age: age / 2})
+		r.save(change{path: "/f", value: []byte("b"), age: age / 2})
+		r.idle(age * 3 / 4)
+		knownbug.Expect(t, func() error {
+			_, err := r.members[0].contentsAt("/f", then)
+			return err
 		})
 	})
 }
