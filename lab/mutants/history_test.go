@@ -38,6 +38,7 @@ var undoMutants = []mutant{
 	{"H3", "a file comes back with whatever ACL its directory has by then", catcher{"history", "TestARevertFailsIfTheACLThatAFileWouldInheritChanges"}, skip("H3-inherited")},
 	{"H2", "a purge succeeds beside a replica whose feeds ignore it", catcher{"history", "TestAPurgeErasesButFailsWhileAReplicasFeedsMayIgnoreIt"}, never("H2-old-feeds")},
 	{"H1", "a member leaves with what the others have trimmed", catcher{"history", "TestAMemberIsNeededUntilTheOthersHaveTakenBackWhatTheyTrimmed"}, edit("H1-leaves-with-trimmed", "trimmed)", "trimmed[:0])")},
+	{"H1", "an act that waits for a master is lost with its replica", catcher{"history", "TestAnActWhileThereIsNoMasterOutlastsItsReplica"}, never("H1-shared-act")},
 	{"H2", "anybody may purge", undoRights, never("H2-purge-admin")},
 	{"H2", "a proxy may ask as an administrator", catcher{"replica", "TestAProxyMayAskOnlyForAClientsHistory"}, edit("H2-proxy", "!isTrusted &&", "!isTrusted && isTrusted &&")},
 	{"H2", "purged contents stay on the disk", undoPurge, always("H2-obey")},

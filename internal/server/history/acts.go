@@ -1,7 +1,7 @@
 package history
 
 // An operator may act while the cell cannot commit, as a vouch does. So an act is kept in a file
-// until it is in the history. A crash just after that can have it logged twice.
+// until it is in the history, and in the memory of each peer that answers. A crash just after that can have it logged twice.
 
 import (
 	"context"
@@ -9,7 +9,9 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"strings"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -26,16 +28,61 @@ func (h *History) Note(ctx context.Context, principal, detail string) error {
 	act := &pb.Act{Id: rand.Uint64() | 1, Principal: principal, Detail: detail}
 	saved := make(chan error)
 	go func() { saved <- h.dir.saveAct(act) }() // a slow disk must not keep it from the log
-	_, err := h.log(ctx, act)
+	err := h.logAndShare(ctx, act)
 	if saveErr := <-saved; err != nil {
-		h.update(func() { h.unlogged = append(h.unlogged, act) })
+		h.keepAct(act)
 		return errors.Join(err, saveErr)
 	}
 	h.dir.removeAct(act)
 	return nil
 }
 
-// keepLoggingActs logs those that Note could not.
+// logAndShare logs an act. While no master answers it offers it to every peer, since this replica may be lost before the cell can commit.
+func (h *History) logAndShare(ctx context.Context, act *pb.Act) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var sharing sync.WaitGroup
+	defer sharing.Wait()
+	defer cancel()
+	sharing.Go(func() {
+		for wait := beat / 10; clock.Sleep(ctx, wait); wait = beat {
+			if _, err := h.callMaster(ctx, &pb.HistoryCall{Locate: true}); err == nil || ctx.Err() != nil {
+				continue
+			}
+			peers, _ := h.cell.Peers()
+			for _, peer := range peers {
+				sharing.Go(func() { _, _ = h.cell.Call(ctx, peer, &pb.HistoryCall{Act: act}) }) // one that cannot log it keeps it
+			}
+		}
+	})
+	_, err := h.log(ctx, act)
+	return err
+}
+
+// keepAct has one logged as soon as it can be. A purge is its client's to repeat, since a late one would erase more than was asked.
+func (h *History) keepAct(act *pb.Act) {
+	h.update(func() {
+		if act.Purge == "" && !h.isKept(act.Id) {
+			h.unlogged = append(h.unlogged, act)
+		}
+	})
+}
+
+// noteCopiedAct ends the attempts to log an act that was committed while this replica was behind.
+func (h *History) noteCopiedAct(e *pb.HistoryEvent) {
+	h.mu.Lock()
+	isKept := h.isKept(e.Act)
+	h.mu.Unlock()
+	if isKept {
+		h.noteAct(e)
+	}
+}
+
+// isKept needs the lock.
+func (h *History) isKept(id uint64) bool {
+	return slices.ContainsFunc(h.unlogged, func(act *pb.Act) bool { return act.Id == id })
+}
+
+// keepLoggingActs logs those that have been kept.
 func (h *History) keepLoggingActs(ctx context.Context) {
 	var act *pb.Act
 	isWaiting := func() bool {
@@ -45,7 +92,7 @@ func (h *History) keepLoggingActs(ctx context.Context) {
 		return len(h.unlogged) > 0
 	}
 	for ctx.Err() == nil && h.await(ctx, isWaiting) {
-		if _, err := h.log(ctx, act); err != nil {
+		if h.logAndShare(ctx, act) != nil {
 			clock.Sleep(ctx, retryLost)
 			continue
 		}

@@ -188,6 +188,9 @@ func (h *History) addCopied(w *segmentWriter, page *pb.HistoryReply) error {
 	w.setTimes(page.Copied.Oldest, page.Copied.Newest)
 	w.trims.addAll(page.Copied.Trims)
 	for _, e := range page.Page.GetEvents() {
+		if e.Act != 0 {
+			h.noteCopiedAct(e)
+		}
 		r := recordOf(e, nil)
 		h.notePurge(&r) // mutant:H2-copied-purge
 		if err := obey(purges, &r); err != nil {

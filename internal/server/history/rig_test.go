@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -27,6 +28,9 @@ type rig struct {
 	revision uint64
 	written  map[string]*pb.PastNode // the present node at each path
 	pathAt   map[uint64]string       // by revision
+
+	cannotCommit atomic.Bool
+	proposed     sync.Map // acts, by id
 }
 
 // A member is one of them, and its Cell.
@@ -90,11 +94,21 @@ func (m *member) start() {
 	})
 }
 
-func (m *member) ID() uint64                   { return 7 }
-func (m *member) Locate() (uint64, *pb.Error)  { return m.rig.index, nil }
-func (m *member) ProposeAct(*pb.Act) *pb.Error { return nil }
-func (m *member) SaveSoon()                    {}
-func (m *member) HasIssued(uint64) bool        { return true }
+func (m *member) Locate() (uint64, *pb.Error) {
+	if m.rig.cannotCommit.Load() {
+		return 0, errNoMaster
+	}
+	return m.rig.index, nil
+}
+
+func (m *member) ProposeAct(act *pb.Act) *pb.Error {
+	m.rig.proposed.Store(act.Id, act)
+	return nil
+}
+
+func (m *member) ID() uint64            { return 7 }
+func (m *member) SaveSoon()             {}
+func (m *member) HasIssued(uint64) bool { return true }
 
 func (m *member) Version() uint32 {
 	if m.isBelow9 {

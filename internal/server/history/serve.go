@@ -38,7 +38,9 @@ func (h *History) serve(ctx context.Context, call *pb.HistoryCall) (reply *pb.Hi
 	case call.Locate:
 		reply.Index, reply.Error = h.cell.Locate()
 	case call.Act != nil:
-		reply.Error = h.propose(ctx, call.Act)
+		if reply.Error = h.propose(ctx, call.Act); reply.Error.GetCode() == pb.Code_OVERLOADED { // mutant:H1-shared-act
+			h.keepAct(call.Act)
+		}
 	case !h.await(ctx, func() bool { return h.files.isLoaded || call.Status }) || !h.snapshot().isLoaded: // a call for its status never waits
 		err = overloaded("this replica has yet to load its history")
 	case call.Status:
