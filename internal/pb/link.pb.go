@@ -400,14 +400,18 @@ type Downlink struct {
 	// With taken: for how long the last of those waited at the master, and at least 1. It is zero from a master of 1c4515cb.
 	WaitedMicros uint32 `protobuf:"varint,110,opt,name=waited_micros,json=waitedMicros,proto3" json:"waited_micros,omitempty"`
 	// A bulk batch has large replies and versions, and counts Uplinks of reads as taken. Others overtake it.
-	Bulk            bool       `protobuf:"varint,10,opt,name=bulk,proto3" json:"bulk,omitempty"`
-	Versions        *Versions  `protobuf:"bytes,11,opt,name=versions,proto3" json:"versions,omitempty"`
-	Pong            bool       `protobuf:"varint,40,opt,name=pong,proto3" json:"pong,omitempty"`           // answers a ping, or says that a batch is slowly arriving
-	Padding         []byte     `protobuf:"bytes,41,opt,name=padding,proto3" json:"padding,omitempty"`      // answers that of a ping
-	Receiving       bool       `protobuf:"varint,42,opt,name=receiving,proto3" json:"receiving,omitempty"` // with pong: a batch is slowly arriving
-	Fragment        []byte     `protobuf:"bytes,43,opt,name=fragment,proto3" json:"fragment,omitempty"`    // a piece of a bulk Downlink, as in an Uplink, to a proxy that takes_fragments
-	LastFragment    bool       `protobuf:"varint,44,opt,name=last_fragment,json=lastFragment,proto3" json:"last_fragment,omitempty"`
-	Shared          bool       `protobuf:"varint,60,opt,name=shared,proto3" json:"shared,omitempty"`                                           // a caller, through this proxy or another, is waiting behind another principal's calls
+	Bulk         bool      `protobuf:"varint,10,opt,name=bulk,proto3" json:"bulk,omitempty"`
+	Versions     *Versions `protobuf:"bytes,11,opt,name=versions,proto3" json:"versions,omitempty"`
+	Pong         bool      `protobuf:"varint,40,opt,name=pong,proto3" json:"pong,omitempty"`           // answers a ping, or says that a batch is slowly arriving
+	Padding      []byte    `protobuf:"bytes,41,opt,name=padding,proto3" json:"padding,omitempty"`      // answers that of a ping
+	Receiving    bool      `protobuf:"varint,42,opt,name=receiving,proto3" json:"receiving,omitempty"` // with pong: a batch is slowly arriving
+	Fragment     []byte    `protobuf:"bytes,43,opt,name=fragment,proto3" json:"fragment,omitempty"`    // a piece of a bulk Downlink, as in an Uplink, to a proxy that takes_fragments
+	LastFragment bool      `protobuf:"varint,44,opt,name=last_fragment,json=lastFragment,proto3" json:"last_fragment,omitempty"`
+	Shared       bool      `protobuf:"varint,60,opt,name=shared,proto3" json:"shared,omitempty"` // a caller, through this proxy or another, is waiting behind another principal's calls
+	// What a busy principal owes to the others: see share.Terms. A master of release 0.8 says only shared.
+	ShortQueue      bool       `protobuf:"varint,61,opt,name=short_queue,json=shortQueue,proto3" json:"short_queue,omitempty"`
+	SparedBytes     uint32     `protobuf:"varint,62,opt,name=spared_bytes,json=sparedBytes,proto3" json:"spared_bytes,omitempty"`
+	RestMicros      uint32     `protobuf:"varint,63,opt,name=rest_micros,json=restMicros,proto3" json:"rest_micros,omitempty"`
 	Throttled       *Throttled `protobuf:"bytes,65,opt,name=throttled,proto3" json:"throttled,omitempty"`                                      // repeated every few milliseconds while it names any, and sent once more when it does not
 	Revision        uint64     `protobuf:"varint,90,opt,name=revision,proto3" json:"revision,omitempty"`                                       // of the master's state when it made the rest
 	RenewedEpoch    uint64     `protobuf:"varint,91,opt,name=renewed_epoch,json=renewedEpoch,proto3" json:"renewed_epoch,omitempty"`           // Renewal.epoch for those in renewed; a master of an earlier release has an epoch but leaves this zero
@@ -573,6 +577,27 @@ func (x *Downlink) GetShared() bool {
 		return x.Shared
 	}
 	return false
+}
+
+func (x *Downlink) GetShortQueue() bool {
+	if x != nil {
+		return x.ShortQueue
+	}
+	return false
+}
+
+func (x *Downlink) GetSparedBytes() uint32 {
+	if x != nil {
+		return x.SparedBytes
+	}
+	return 0
+}
+
+func (x *Downlink) GetRestMicros() uint32 {
+	if x != nil {
+		return x.RestMicros
+	}
+	return 0
 }
 
 func (x *Downlink) GetThrottled() *Throttled {
@@ -1510,11 +1535,12 @@ type Call struct {
 	// The read's own packed, again. A proxy that does not know that field passes it on, but would cache changes as a whole listing.
 	Packed bool `protobuf:"varint,12,opt,name=packed,proto3" json:"packed,omitempty"`
 	// What the proxy has seen of the caller. The master holds others back only for a caller who gains by that, as one with none of these does.
-	Unhurried     bool `protobuf:"varint,13,opt,name=unhurried,proto3" json:"unhurried,omitempty"` // its connection does not make one call as soon as the last is answered
-	Quiet         bool `protobuf:"varint,14,opt,name=quiet,proto3" json:"quiet,omitempty"`         // its principal makes few calls through this proxy
-	Heavy         bool `protobuf:"varint,15,opt,name=heavy,proto3" json:"heavy,omitempty"`         // its principal has very many calls unanswered there, or makes many of which most are unhurried
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Unhurried       bool   `protobuf:"varint,13,opt,name=unhurried,proto3" json:"unhurried,omitempty"`                                    // its connection does not make one call as soon as the last is answered
+	Quiet           bool   `protobuf:"varint,14,opt,name=quiet,proto3" json:"quiet,omitempty"`                                            // its principal makes few calls through this proxy
+	Heavy           bool   `protobuf:"varint,15,opt,name=heavy,proto3" json:"heavy,omitempty"`                                            // its principal has very many calls unanswered there, or makes many of which most are unhurried
+	UnansweredBytes uint32 `protobuf:"varint,16,opt,name=unanswered_bytes,json=unansweredBytes,proto3" json:"unanswered_bytes,omitempty"` // unless it is unhurried or heavy: the most that its principal has lately had there
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Call) Reset() {
@@ -1629,6 +1655,13 @@ func (x *Call) GetHeavy() bool {
 		return x.Heavy
 	}
 	return false
+}
+
+func (x *Call) GetUnansweredBytes() uint32 {
+	if x != nil {
+		return x.UnansweredBytes
+	}
+	return 0
 }
 
 // Replies is one reply for several calls: ids[i] of clients[i].
@@ -2123,7 +2156,7 @@ const file_link_proto_rawDesc = "" +
 	"\tLinkClaim\x12\x14\n" +
 	"\x05proxy\x18\x01 \x01(\x06R\x05proxy\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x10\n" +
-	"\x03via\x18\x03 \x01(\tR\x03via\"\x93\a\n" +
+	"\x03via\x18\x03 \x01(\tR\x03via\"\xf8\a\n" +
 	"\bDownlink\x12*\n" +
 	"\x06report\x18\x01 \x01(\v2\x12.bastion.v1.ReportR\x06report\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12*\n" +
@@ -2143,7 +2176,12 @@ const file_link_proto_rawDesc = "" +
 	"\treceiving\x18* \x01(\bR\treceiving\x12\x1a\n" +
 	"\bfragment\x18+ \x01(\fR\bfragment\x12#\n" +
 	"\rlast_fragment\x18, \x01(\bR\flastFragment\x12\x16\n" +
-	"\x06shared\x18< \x01(\bR\x06shared\x123\n" +
+	"\x06shared\x18< \x01(\bR\x06shared\x12\x1f\n" +
+	"\vshort_queue\x18= \x01(\bR\n" +
+	"shortQueue\x12!\n" +
+	"\fspared_bytes\x18> \x01(\rR\vsparedBytes\x12\x1f\n" +
+	"\vrest_micros\x18? \x01(\rR\n" +
+	"restMicros\x123\n" +
 	"\tthrottled\x18A \x01(\v2\x15.bastion.v1.ThrottledR\tthrottled\x12\x1a\n" +
 	"\brevision\x18Z \x01(\x04R\brevision\x12#\n" +
 	"\rrenewed_epoch\x18[ \x01(\x04R\frenewedEpoch\x12<\n" +
@@ -2224,7 +2262,7 @@ const file_link_proto_rawDesc = "" +
 	"\areaders\x18\x04 \x03(\x06R\areaders\"E\n" +
 	"\x04Acks\x12!\n" +
 	"\x03ack\x18\x01 \x01(\v2\x0f.bastion.v1.AckR\x03ack\x12\x1a\n" +
-	"\bsessions\x18\x02 \x03(\x06R\bsessions\"\xec\x02\n" +
+	"\bsessions\x18\x02 \x03(\x06R\bsessions\"\x97\x03\n" +
 	"\x04Call\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x04R\x06client\x12\x16\n" +
 	"\x06others\x18\x18 \x01(\rR\x06others\x12\x16\n" +
@@ -2237,7 +2275,8 @@ const file_link_proto_rawDesc = "" +
 	"\x06packed\x18\f \x01(\bR\x06packed\x12\x1c\n" +
 	"\tunhurried\x18\r \x01(\bR\tunhurried\x12\x14\n" +
 	"\x05quiet\x18\x0e \x01(\bR\x05quiet\x12\x14\n" +
-	"\x05heavy\x18\x0f \x01(\bR\x05heavy\"z\n" +
+	"\x05heavy\x18\x0f \x01(\bR\x05heavy\x12)\n" +
+	"\x10unanswered_bytes\x18\x10 \x01(\rR\x0funansweredBytes\"z\n" +
 	"\aReplies\x12'\n" +
 	"\x05reply\x18\x01 \x01(\v2\x11.bastion.v1.ReplyR\x05reply\x12\x18\n" +
 	"\aclients\x18\x02 \x03(\x04R\aclients\x12\x10\n" +

@@ -466,6 +466,32 @@ func (m *Downlink) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x8a
 	}
+	if m.RestMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestMicros))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.SparedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SparedBytes))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf0
+	}
+	if m.ShortQueue {
+		i--
+		if m.ShortQueue {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.Shared {
 		i--
 		if m.Shared {
@@ -1582,6 +1608,13 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.UnansweredBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnansweredBytes))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Heavy {
 		i--
 		if m.Heavy {
@@ -2367,6 +2400,15 @@ func (m *Downlink) SizeVT() (n int) {
 	if m.Shared {
 		n += 3
 	}
+	if m.ShortQueue {
+		n += 3
+	}
+	if m.SparedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SparedBytes))
+	}
+	if m.RestMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestMicros))
+	}
 	if m.Throttled != nil {
 		l = m.Throttled.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2743,6 +2785,9 @@ func (m *Call) SizeVT() (n int) {
 	}
 	if m.Heavy {
 		n += 2
+	}
+	if m.UnansweredBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnansweredBytes))
 	}
 	if m.Others != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Others))
@@ -4389,6 +4434,64 @@ func (m *Downlink) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Shared = bool(v != 0)
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShortQueue", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ShortQueue = bool(v != 0)
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SparedBytes", wireType)
+			}
+			m.SparedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SparedBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 63:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestMicros", wireType)
+			}
+			m.RestMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestMicros |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 65:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Throttled", wireType)
@@ -7046,6 +7149,25 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Heavy = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnansweredBytes", wireType)
+			}
+			m.UnansweredBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnansweredBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 24:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Others", wireType)

@@ -75,11 +75,17 @@ func (b *cpuBudget) endTurn() {
 	b.turn.Reset()
 }
 
-// isShared reports whether the proxies should hold busy principals back.
-func (b *cpuBudget) isShared(now clock.Instant) bool {
+// terms returns what the proxies should do for the sake of light principals.
+func (b *cpuBudget) terms(now clock.Instant) share.Terms {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.contention.IsContended(now)
+	return b.contention.Terms(now)
+}
+
+func (b *cpuBudget) noteSmallCommit(took time.Duration) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.contention.NoteSmallCommit(took)
 }
 
 // noteCall counts a principal as calling.

@@ -4,11 +4,9 @@ package master
 // The proxies' windows follow that (relay/window.go), so a backlog stands there, where it takes turns and can be refused.
 // A change that is parked, for a cacher or by the scheduler, is in no entry, and so holds no credit.
 //
-// Credit that is very late would look like a stalled master, so a slow log is not waited for. All credit is withheld
-// instead, once too much has yet to be proposed.
+// A log with slow disks or far replicas is not waited for. Credit is then withheld only once too much has yet to be proposed.
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -25,77 +23,79 @@ const (
 )
 
 const (
-	// No more than fewLogged changes are no queue, so credit does not wait for them.
-	fewLogged = 64
+	// If even a small entry takes longer than slowLog, a proxy's whole window in each commit would not keep the log busy.
+	slowLog = pb.QueueTarget / 2
 	// maxCreditDelay is the longest that credit waits for an entry. It is less than a proxy's stalledAfter.
 	maxCreditDelay = 4 * pb.QueueTarget
-	// The quickest commit is remembered for at least commitMemory, and at most twice as long.
-	commitMemory = 2 * time.Second
+	// So much is no queue. Credit does not wait for it, and its commit shows how slow the disks and the network are.
+	smallEntry = proposalBytes / 8
 )
 
 // An owedCredit is for one batch of calls.
 type owedCredit struct {
-	to        *link.Link
-	arrivedAt clock.Instant
-
-	// It is due when so many entries have been applied, or else at that time.
-	applied uint64
-	dueAt   clock.Instant
+	to                 *link.Link
+	arrivedAt, takenAt clock.Instant
+	applied            uint64 // it is due when so many entries have been
 }
 
 // oweCredit follows the last call of a batch.
 func (b *batcher) oweCredit(now clock.Instant, to *link.Link, arrivedAt clock.Instant) {
-	if b.changeCount() <= fewLogged {
+	logged := 0
+	for _, proposals := range [...][]*proposal{b.unproposed, b.proposed} {
+		for _, p := range proposals {
+			logged += p.size - p.ofReads
+		}
+	}
+	if logged <= smallEntry || b.credit.isLogSlow {
 		to.NoteTaken(arrivedAt)
 		return
 	}
 	g := &b.credit
-	entries := uint64(len(b.proposed) + len(b.unproposed))
-	g.owed = append(g.owed, owedCredit{to, arrivedAt, g.applied + entries, now.Add(maxCreditDelay)})
+	g.owed = append(g.owed, owedCredit{to, arrivedAt, now, g.applied + uint64(len(b.proposed)+len(b.unproposed))})
 }
 
-// noteApplied takes an entry, and the time since it was proposed.
-func (g *creditGate) noteApplied(now clock.Instant, took time.Duration) {
+// noteApplied takes an entry's commit. With no queue a change would still wait for part of one commit and all of the next.
+// That is not reported as a wait, or a slow disk would close the windows. A large entry's own commit is a queue too, but
+// an efficient one. So it counts only if the queue must be short, and then by how much it is slower than a small one's.
+func (g *creditGate) noteApplied(now clock.Instant, commit time.Duration, terms share.Terms) {
 	g.applied++
-	g.commits.note(now, took)
+	g.isLogSlow = terms.SmallCommit > slowLog
+	if terms.ShortQueue {
+		commit = min(commit, terms.SmallCommit)
+	}
+	g.payDue(now, 2*commit)
 }
 
-// payDue passes on the credit that has waited enough. With no queue a change would still
-// wait for part of one commit and all of the next, so that time is not reported as a wait.
-func (g *creditGate) payDue(now clock.Instant) {
-	unavoidable := 2 * g.commits.least()
+// payForEntry takes an entry that has been applied.
+func (m *Master) payForEntry(p *proposal) {
+	commit, g, cpu := m.now.Sub(p.proposedAt), &m.batcher.credit, &m.admission.cpu
+	if g.lastSize+p.size <= smallEntry { // it may have waited behind the last
+		cpu.noteSmallCommit(commit)
+	}
+	g.lastSize = p.size
+	g.noteApplied(m.now, commit, cpu.terms(m.now))
+}
+
+// payDue passes on the credit that has waited enough. Up to so much of its time in the log is excused.
+func (g *creditGate) payDue(now clock.Instant, excused time.Duration) {
 	paid := 0
 	for _, c := range g.owed {
-		if c.applied > g.applied && now < c.dueAt {
+		inLog := now.Sub(c.takenAt)
+		if c.applied > g.applied && inLog < maxCreditDelay {
 			break
 		}
-		c.to.NoteTaken(c.arrivedAt.Add(unavoidable))
+		c.to.NoteTaken(c.arrivedAt.Add(min(excused, inLog)))
 		paid++
 	}
 	g.owed = slices.Delete(g.owed, 0, paid)
 }
 
-// A recentMinimum is the least of some times, in this period of commitMemory and the one before.
-type recentMinimum struct {
-	current, last time.Duration // zero if there was none
-	until         clock.Instant
-}
-
-func (r *recentMinimum) note(now clock.Instant, d time.Duration) {
-	d = max(d, 1)
-	if now >= r.until {
-		*r = recentMinimum{current: d, last: cmp.Or(r.current, d), until: now.Add(commitMemory)}
-	}
-	r.current = min(r.current, d)
-}
-
-func (r *recentMinimum) least() time.Duration { return min(r.current, r.last) }
-
 // A creditGate decides when proxies get credit.
 type creditGate struct {
-	owed    []owedCredit // oldest first
-	applied uint64       // entries
-	commits recentMinimum
+	owed      []owedCredit // oldest first
+	applied   uint64       // entries
+	lastSize  int          // of the last of those
+	isLogSlow bool
 
 	reads, calls backlogClock
 	roomAt       clock.Instant // when there was last room for calls

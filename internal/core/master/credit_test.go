@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/master/link"
+	"github.com/tallowmere/bastion/internal/core/share"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -43,37 +44,51 @@ func TestALimitOnTheLogWithholdsOnlyCreditForCalls(t *testing.T) {
 	}
 }
 
-// creditAfter has a batch join so many changes in the log, whose entries commit in a time. It returns what its proxy is told after a delay.
-func creditAfter(logged int, commit, delay time.Duration) *pb.Downlink {
+// A commitCase has a batch join an entry of so many changes, where small entries have lately taken one time to commit, and this takes another.
+type commitCase struct {
+	logged        int
+	small, commit time.Duration
+	shortQueue    bool
+}
+
+// creditAfter returns what the batch's proxy is told after a delay.
+func (c commitCase) creditAfter(delay time.Duration) *pb.Downlink {
 	b, links, now := newBatcher(1, state.New()), &link.Table{}, clock.Instant(time.Hour)
-	for range logged {
+	terms := share.Terms{ShortQueue: c.shortQueue, SmallCommit: c.small}
+	b.credit.noteApplied(now, c.small, terms)
+	for range c.logged {
 		b.add([]*change{{command: &pb.Command{Evict: 1}}})
 	}
-	b.credit.noteApplied(now, time.Millisecond)
 	b.oweCredit(now, links.Add(1), now)
-	if commit <= delay {
-		b.credit.noteApplied(now.Add(commit), commit)
+	if c.commit <= delay {
+		b.credit.noteApplied(now.Add(c.commit), c.commit, terms)
 	}
-	b.credit.payDue(now.Add(delay))
+	b.credit.payDue(now.Add(delay), maxCreditDelay)
 	told := &pb.Downlink{}
 	links.Flush(link.Turn{Now: now.Add(delay), RoomForCalls: true}, func(_ LinkID, d *pb.Downlink) { told = d })
 	return told
 }
 
 func TestCreditWaitsForAQueueInTheLog(t *testing.T) {
-	const ms = time.Millisecond
+	const ms, none = time.Millisecond, -1
 	for name, c := range map[string]struct {
-		logged        int
-		commit, delay time.Duration
-		waited        time.Duration // zero for no credit
+		commitCase
+		delay, waited time.Duration
 	}{
-		"no queue":                {fewLogged, time.Second, ms, ms},
-		"before the commit":       {fewLogged + 1, 30 * ms, 29 * ms, 0},
-		"less two quick commits":  {fewLogged + 1, 30 * ms, 30 * ms, 28 * ms},
-		"before it looks stalled": {fewLogged + 1, time.Second, maxCreditDelay, maxCreditDelay - 2*ms},
+		"no queue":                    {commitCase{64, ms, time.Second, false}, ms, ms},
+		"before the commit":           {commitCase{500, ms, 9 * ms, false}, 8 * ms, none},
+		"a large entry":               {commitCase{500, ms, 9 * ms, false}, 9 * ms, 0},
+		"the same, for a short queue": {commitCase{500, ms, 9 * ms, true}, 9 * ms, 7 * ms},
+		"a slow disk is not a queue":  {commitCase{500, 8 * ms, 15 * ms, true}, 15 * ms, 0},
+		"a slower is not waited for":  {commitCase{500, 40 * ms, 50 * ms, true}, ms, ms},
+		"before it looks stalled":     {commitCase{500, ms, time.Second, true}, maxCreditDelay, 0},
 	} {
-		d := creditAfter(c.logged, c.commit, c.delay)
-		if got := time.Duration(d.WaitedMicros) * time.Microsecond; got != c.waited || (d.Taken == 1) != (c.waited > 0) {
+		d := c.creditAfter(c.delay)
+		got := (time.Duration(d.WaitedMicros) * time.Microsecond).Round(ms)
+		if d.Taken == 0 {
+			got = none
+		}
+		if got != c.waited {
 			t.Errorf("%s: credit for %d batches, which waited %v", name, d.Taken, got)
 		}
 	}

@@ -1,8 +1,6 @@
 package master_test
 
 import (
-	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -35,22 +33,6 @@ func TestProxiesHoldAPrincipalBackOnlyForACallerThatGains(t *testing.T) {
 		c.sendAs("a", &pb.Request{Read: &pb.Read{Name: "/absent"}}, step.alice)
 		if c.settle(); shared != step.want {
 			t.Errorf("after calls that were {%v} and {%v}, the proxy was told %v", step.mallory, step.alice, shared)
-		}
-	}
-}
-
-func TestABusyWriterLeavesTheLogIdleOnlyForAHurriedOne(t *testing.T) {
-	const sessions = 500
-	for _, isUnhurried := range []bool{false, true} {
-		c := newTenants(t, sessions)
-		c.logHeld = true
-		c.sendAs("a", txnIn(0, writeOp("/alice/f", nil)), &pb.Call{Unhurried: isUnhurried})
-		for i := range sessions {
-			c.send(fmt.Sprint("m", i), txnIn(0, writeOp("/mallory/x", nil)))
-		}
-		c.settle()
-		if logged := len(slices.Concat(c.log...)); (logged > sessions*len("/mallory/x")) != isUnhurried {
-			t.Errorf("beside a writer that is unhurried (%v), %d bytes went into the log at once", isUnhurried, logged)
 		}
 	}
 }

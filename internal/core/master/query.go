@@ -116,7 +116,7 @@ type notedCaller struct {
 
 // note counts a session's principal as calling.
 func (last *notedCaller) note(now clock.Instant, sess *state.Session, call *pb.Call, cpu *cpuBudget) {
-	demand := share.Demand{Unhurried: call.Unhurried, Quiet: call.Quiet, Heavy: call.Heavy}
+	demand := share.Demand{Unhurried: call.Unhurried, Quiet: call.Quiet, Heavy: call.Heavy, Bytes: int(call.UnansweredBytes)}
 	if caller := (notedCaller{sess.Principal(), now, demand}); caller != *last {
 		*last = caller
 		cpu.noteCall(now, caller.principal, demand)

@@ -15,6 +15,8 @@ import (
 // A rig is a master and its state, with bare calls in place of clients, so that it can
 // have 100,000 sessions. It notes the largest of everything that the master's loop does.
 type rig struct {
+	commitTakes time.Duration
+
 	t        testing.TB
 	now      clock.Instant
 	term     uint64
@@ -133,6 +135,7 @@ func (r *rig) turn() {
 			})
 		})
 		for _, data := range log {
+			r.now = r.now.Add(r.commitTakes)
 			r.apply(data)
 		}
 		var sent []*pb.Downlink

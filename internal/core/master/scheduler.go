@@ -15,11 +15,9 @@ var (
 		light: 64 << 10, window: 64 << 10, windowAlone: 64 << 10,
 		lightFor: 100 * time.Millisecond, restFactor: 4, maxRest: 50 * time.Millisecond,
 	}
-	// Only a rest as long as the burst leaves each side half. Were it longer, a hostile
-	// tenant could cut a busy one to less by keeping a single change in flight (P11).
+	// A principal rests at the proxies. But changes that were parked hold no credit, and very many may be ready at once.
 	principalLimits = throttleLimits{
-		light: 4 * changeOverhead, modest: 256 * changeOverhead, window: 2 << 20, windowAlone: math.MaxInt,
-		lightFor: 10 * time.Millisecond, restFactor: 1, maxRest: 200 * time.Millisecond,
+		light: 4 * changeOverhead, window: 2 << 20, windowAlone: math.MaxInt,
 	}
 )
 

@@ -203,44 +203,6 @@ func TestOneTenantCannotSpendATurnsWholeBudget(t *testing.T) {
 	}
 }
 
-func TestATenantWithManySessionsLeavesTheLogClearForOthers(t *testing.T) {
-	const sessions, size, ticks = 400, 64 << 10, 40
-	for _, alone := range []bool{true, false} {
-		c := newTenants(t, sessions)
-		contents, quiet := make([]byte, size), 0
-		c.logHeld = true
-		if !alone {
-			c.send("a", txnIn(0, writeOp("/alice/f", nil)))
-		}
-		for i := range sessions {
-			c.send(fmt.Sprint("m", i), txnIn(0, writeOp("/mallory/x", contents)))
-		}
-		for range ticks { // in each, the log commits what it had, and the bystander writes again
-			c.settle()
-			entries, before := c.log, c.logged
-			c.log, c.now = nil, c.now.Add(tick/2)
-			for _, entry := range entries {
-				c.master.Applied(c.now, c.apply(entry))
-			}
-			if c.logged-before < size {
-				quiet++
-			}
-			if !alone {
-				c.send("a", txnIn(0, writeOp("/alice/f", nil)))
-			}
-		}
-		done := c.logged / size
-		if alone && done < sessions || !alone && (quiet < ticks*2/3 || done < 50 || done > sessions/2) {
-			t.Errorf("alone: %v; %d of %d writes were done, and the log was clear of them for %d of %d rounds", alone, done, sessions, quiet, ticks)
-		}
-		c.logHeld = false
-		c.advance(2 * time.Second)
-		if b := c.master.Backlog(); b != (master.Backlog{}) {
-			t.Errorf("alone: %v; in the end the master holds %+v", alone, b)
-		}
-	}
-}
-
 func TestAPrincipalWithNoRightsPutsLittleInTheLog(t *testing.T) {
 	var deletions, guards []*pb.Op
 	var forgets []*pb.Forget

@@ -30,12 +30,11 @@ const (
 // throttleLimits are in bytes as changes are weighed, by commandWeight.
 type throttleLimits struct {
 	light       int // a writer with more than this on its way is heavy, until it has none
-	modest      int // up to this, a heavy writer yields only if it has over a quarter of all that is on its way
 	window      int // what a writer may have in the log, at most one change over
 	windowAlone int // the same, while no other is making changes
 
 	lightFor   time.Duration // how long after its last change a light writer counts as using the log
-	restFactor time.Duration
+	restFactor time.Duration // zero if writers never rest
 	maxRest    time.Duration
 }
 
@@ -44,7 +43,6 @@ type throttle[K comparable] struct {
 	limits throttleLimits
 
 	writers flat.Map[K, *writer[K]] // those that have changes here or in the log, or are resting
-	bytes   int                     // of all their changes
 	heavy   []*writer[K]            // of those, oldest first
 	hurried int                     // how many of the others are hurried
 	spares  spares[writer[K]]
@@ -76,7 +74,6 @@ func newThrottle[K comparable](limits throttleLimits) throttle[K] {
 // add returns a change's writer, and whether the change may go on now. If not, it is kept for release.
 func (th *throttle[K]) add(now clock.Instant, key K, ch *change) (w *writer[K], passed bool) {
 	th.writing.Note(key, now.Add(writingFor))
-	th.bytes += ch.size
 	w = th.writers.Get(key)
 	if w == nil {
 		w = th.spares.take()
@@ -123,8 +120,8 @@ func (th *throttle[K]) noteLoad(saturated bool) { th.load.NoteLoad(saturated && 
 
 // yields reports whether a heavy writer must leave time in the log for a light one.
 func (th *throttle[K]) yields(now clock.Instant, w *writer[K]) bool {
-	if own := w.logged + w.waitingBytes; own < min(th.limits.modest, th.bytes/4) {
-		return false // it is one of many alike, and its rest would leave the log no less busy
+	if th.limits.restFactor == 0 {
+		return false
 	}
 	return th.hurried > 0 || th.recentlyLight.Besides(now, w.key)
 }
@@ -180,7 +177,6 @@ func (th *throttle[K]) applied(now clock.Instant, w *writer[K], size int) {
 	if w == nil {
 		return
 	}
-	th.bytes -= size
 	w.logged -= size
 	switch {
 	case w.logged > 0:

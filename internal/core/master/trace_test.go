@@ -158,6 +158,7 @@ func TestSlowChangeThatTheLastMasterCommittedIsRecorded(t *testing.T) {
 func TestSlowChangesOfAFloodWaitForTheirShare(t *testing.T) {
 	r := newTracedRig(t)
 	flood, light := r.sessions("alice", 1)[0], r.sessions("bob", 1)[0]
+	r.commitTakes = 100 * time.Microsecond
 	for i := range 200 {
 		r.send(flood, &pb.Request{Change: txn(&pb.Op{Kind: pb.Op_WRITE, Path: fmt.Sprint("/", i), Contents: make([]byte, 32<<10)})})
 	}

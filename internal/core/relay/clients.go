@@ -283,7 +283,7 @@ func (k *call) message(now clock.Instant, c *client) *pb.Call {
 	m := &pb.Call{
 		Client: uint64(c.id), Session: c.token, Request: k.Request,
 		CachedVersion: k.cached.GetVersion(), Others: k.others, Waited: int64(k.waited()), Packed: k.Read.GetPacked(),
-		Unhurried: k.demand.Unhurried, Quiet: k.demand.Quiet, Heavy: k.demand.Heavy,
+		Unhurried: k.demand.Unhurried, Quiet: k.demand.Quiet, Heavy: k.demand.Heavy, UnansweredBytes: uint32(k.demand.Bytes),
 	}
 	if k.Change != nil {
 		m.QueuedMillis = millis(k.readWait + now.Sub(k.queuedAt))

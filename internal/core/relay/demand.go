@@ -13,13 +13,14 @@ import (
 
 const (
 	// A call is prompt if it follows an answer within promptGap, and within twice the time that the answer took. The network's time is added.
-	promptGap = pb.QueueTarget / 4
+	promptGap    = pb.QueueTarget / 4
+	maxPromptGap = pb.QueueTarget // see noteAnswer
 	// A connection is hurried from so many more prompt calls than others, each of which counts twice. It remembers twice as many.
 	hurriedFrom = 4
 
-	// A quiet principal sends no more than these in a second, or quietBurst's worth at once. That is well under what it would be held to.
+	// A quiet principal sends no more than these in a second, or quietBurst's worth at once.
 	quietCalls = 1000
-	quietBytes = sharedPerSecond / 4
+	quietBytes = 512 << 10
 	quietBurst = 100 * time.Millisecond
 
 	// A principal is heavy for heavyFor after it has had more than heavyCalls unanswered, since their answers may all leave together.
@@ -48,7 +49,15 @@ func (p *pace) noteCall(now clock.Instant) bool {
 // A principalDemand is what all of a principal's connections ask of the cell.
 type principalDemand struct {
 	unanswered      int // of the calls that are due an answer
+	unansweredBytes int // of those
 	heavyUntil      clock.Instant
+	isFleet         bool
+	peakBytes       int // the most of unansweredBytes lately
+	peakUntil       clock.Instant
+
+	crowded    time.Duration // see terms.measure
+	measuredAt clock.Instant
+
 	sent, unhurried meter
 	passing         pace // of the connections that have neither opened a session nor renewed one, since a gateway makes one for each call
 }
@@ -88,14 +97,28 @@ func (c *client) noteRequest(now clock.Instant, r *pb.Request, size int) share.D
 	if p.unanswered > heavyCalls {
 		p.heavyUntil = now.Add(heavyFor)
 	}
-	isFleet := p.unhurried.add(now, fleetCost)
+	if bytes := p.unansweredBytes + size + overhead(r); bytes >= p.peakBytes || now >= p.peakUntil {
+		p.peakBytes = bytes
+		p.peakUntil = now.Add(heavyFor)
+	}
+	p.isFleet = p.unhurried.add(now, fleetCost)
 	asksMuch := p.sent.add(now, max(share.Cost(1, quietCalls), share.Cost(size, quietBytes)))
-	return share.Demand{Unhurried: !isHurried, Quiet: !isHurried && !asksMuch, Heavy: isFleet || now < p.heavyUntil}
+	d := share.Demand{Unhurried: !isHurried, Quiet: !isHurried && !asksMuch, Heavy: p.isFleet || now < p.heavyUntil}
+	if isHurried && !d.Heavy {
+		d.Bytes = p.peakBytes
+	}
+	return d
 }
 
 // noteAnswer takes a call that is being answered.
 func (c *client) noteAnswer(now clock.Instant, k *call) {
-	if isDueAnAnswer(k.Request) {
-		c.paceOfCalls().promptUntil = now.Add(c.roundTrip + min(2*now.Sub(k.queuedAt), promptGap))
+	if !isDueAnAnswer(k.Request) {
+		return
 	}
+	took := now.Sub(k.queuedAt)
+	gap := min(2*took, promptGap)
+	if c.calls.len() == 1 { // a proxy that was slow to answer it will be slow to read the next
+		gap = max(gap, min(took/2, maxPromptGap))
+	}
+	c.paceOfCalls().promptUntil = now.Add(c.roundTrip + gap)
 }

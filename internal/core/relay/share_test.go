@@ -53,51 +53,6 @@ func TestAPrincipalGetsNoMoreTurnsForHavingMoreSessions(t *testing.T) {
 	}
 }
 
-func TestLittleOfAFloodIsSentAheadOfAnotherPrincipal(t *testing.T) {
-	const sessions = 3000
-	w := newTenants(sessions)
-	w.hurry(bystander)
-	credit := func() { w.FromReplica("r1", &pb.Downlink{Epoch: 1, Taken: fullBatches}) }
-	for id := range ClientID(sessions) {
-		w.ask(id, writeOf(1, nil))
-	}
-	w.ask(bystander, &pb.Request{Id: 1, Read: &pb.Read{Name: "/"}})
-	if sent := len(w.callers()); sent > 10 {
-		t.Errorf("beside another principal, %d calls were sent at once", sent)
-	}
-	w.Tick(clock.Instant(40 * time.Millisecond))
-	if sent := len(w.callers()); sent < 150 || sent > 250 {
-		t.Errorf("after 40 ms with no credit, %d calls were sent; want 2 MiB a second", sent)
-	}
-	credit()
-	w.ask(0, writeOf(2, nil)) // with a time before the Tick's, which once made Flush loop for ever
-	if sent := len(w.callers()); sent == 0 {
-		t.Error("nothing was sent for a credit")
-	}
-	credit()
-	w.Tick(clock.Instant(time.Second))
-	if sent := len(w.callers()); sent != fullBatches*maxBatchCalls {
-		t.Errorf("once the principal was alone, %d calls were sent", sent)
-	}
-}
-
-func TestLittleOfAFloodIsSentAheadOfAPrincipalAtAnotherProxy(t *testing.T) {
-	const sessions = 3000
-	w := newTenants(sessions)
-	w.FromReplica("r1", &pb.Downlink{Epoch: 1, Shared: true})
-	for id := range ClientID(sessions) {
-		w.ask(id, writeOf(1, nil))
-	}
-	if sent := len(w.callers()); sent > 10 || !w.Shared() {
-		t.Errorf("while others were calling on the master, %d calls were sent at once", sent)
-	}
-	w.FromReplica("r1", &pb.Downlink{Epoch: 1, Taken: fullBatches})
-	w.Tick(clock.Instant(time.Second))
-	if sent := len(w.callers()); sent != fullBatches*maxBatchCalls || w.Shared() {
-		t.Errorf("once the principal was alone, %d calls were sent", sent)
-	}
-}
-
 func TestAFullProxyTakesOtherPrincipalsCallsAndReleases(t *testing.T) {
 	const sessions = 3000
 	w := newTenants(sessions)
@@ -130,15 +85,14 @@ func TestAFullProxyTakesOtherPrincipalsCallsAndReleases(t *testing.T) {
 	}
 }
 
-func TestLargeChangesArePacedOnceRefusedOrBesideAnotherPrincipal(t *testing.T) {
+func TestLargeChangesArePacedOnceRefused(t *testing.T) {
 	const sessions = 100
 	contents := make([]byte, pb.MaxFile)
-	for _, when := range []string{"alone", "refused", "beside another"} {
+	for _, when := range []string{"alone", "refused"} {
 		w, sent, reply := newTenants(sessions), 0, &pb.Reply{}
 		if when == "refused" {
 			reply.Error = &pb.Error{Code: pb.Code_OVERLOADED}
 		}
-		w.hurry(bystander)
 		answerAll := func() {
 			for ids := w.callers(); len(ids) > 0; ids = w.callers() {
 				sent += len(ids)
@@ -148,10 +102,6 @@ func TestLargeChangesArePacedOnceRefusedOrBesideAnotherPrincipal(t *testing.T) {
 		}
 		for id := range ClientID(sessions) {
 			w.ask(id, writeOf(1, contents))
-		}
-		if when == "beside another" {
-			w.ask(bystander, &pb.Request{Id: 1, Read: &pb.Read{Name: "/"}})
-			sent--
 		}
 		answerAll()
 		if when == "alone" && sent != sessions || when != "alone" && sent > 20 {

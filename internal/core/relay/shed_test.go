@@ -14,11 +14,10 @@ import (
 	"github.com/tallowmere/bastion/internal/test/knownbug"
 )
 
-// At the pace of large changes, these would take 10 s.
 func TestLargeChangesThatWaitForTheirPaceAreShedInTime(t *testing.T) {
 	const sessions = 640
 	w, contents := newTenants(sessions+1), make([]byte, pb.MaxFile)
-	w.FromReplica("r1", &pb.Downlink{Epoch: 1, Shared: true})
+	w.uplink.largeChanges.Charge(0, "mallory", largeBurst+550*time.Millisecond) // as by refusals
 	for id := range ClientID(sessions) {
 		write := writeOf(1, contents)
 		write.Timeout = int64(time.Second)
@@ -29,7 +28,7 @@ func TestLargeChangesThatWaitForTheirPaceAreShedInTime(t *testing.T) {
 	for now := clock.Instant(0); now < clock.Instant(600*time.Millisecond); now = now.Add(10 * time.Millisecond) {
 		w.Tick(now)
 		for more := true; more; {
-			w.FromReplica("r1", &pb.Downlink{Epoch: 1, Taken: fullBatches, Shared: true})
+			w.FromReplica("r1", &pb.Downlink{Epoch: 1, Taken: fullBatches})
 			ids := w.callers()
 			for _, id := range ids {
 				sent[id] = true

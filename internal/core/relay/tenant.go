@@ -46,6 +46,7 @@ func (c *client) countCall(k *call) {
 		c.tenant.waits.add(c, k)
 	case isDueAnAnswer(k.Request):
 		c.tenant.demand.unanswered++
+		c.tenant.demand.unansweredBytes += k.size
 	}
 }
 
@@ -56,5 +57,6 @@ func (c *client) uncountCall(k *call) {
 		c.tenant.waits.remove(k)
 	case isDueAnAnswer(k.Request):
 		c.tenant.demand.unanswered--
+		c.tenant.demand.unansweredBytes -= k.size
 	}
 }

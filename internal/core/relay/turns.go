@@ -18,7 +18,7 @@ import (
 
 const (
 	// From largeChange on, a change costs more to carry than to decide. It delays all behind it on the link, even if it
-	// is then refused. So a principal's are paced while the cell is shared, and whenever the master refuses them.
+	// is then refused. So a principal's are paced whenever the master refuses them.
 	largeChange    = 4 << 10
 	largePerSecond = 16 << 20
 	largeBurst     = 250 * time.Millisecond
@@ -134,7 +134,7 @@ func (q *callQueue) push(t turn) {
 
 // shared reports whether busy principals are to be held back for another's sake. Callers at other proxies count, since they wait in the same queue at the master.
 func (u *uplink) shared(now clock.Instant) bool {
-	return now < u.sharedUntil || u.contention.IsContended(now) // mutant:B3-shared
+	return now < u.terms.sharedUntil || u.contention.Terms(now).IsContended()
 }
 
 // noteRefused slows a principal's large changes, if the master has refused one for overload.
@@ -149,17 +149,16 @@ func (u *uplink) credit(now clock.Instant, d *pb.Downlink) {
 	if d.Taken > 0 {
 		u.creditAt = now
 	}
+	u.terms.hear(now, d)
 	waited := time.Duration(d.WaitedMicros) * time.Microsecond
 	if d.Bulk {
-		u.reads.taken(now, int(d.Taken), waited)
+		if u.terms.shortQueue { // reads cost the master so little that most of their queue may be on the way there and back
+			waited = max(waited, (u.reads.age(now)-max(u.reads.quickest, u.pingDelay))/2)
+		}
+		u.reads.taken(now, int(d.Taken), waited, u.terms.shortQueue)
 	} else {
 		age := u.priority.age(now)
-		u.large.noteTaken(now, age, u.priority.taken(now, int(d.Taken), waited).largeBytes)
-	}
-	if d.Shared {
-		u.sharedUntil = now.Add(share.CallingFor)
-	} else if d.Taken > 0 {
-		u.sharedUntil = 0
+		u.large.noteTaken(now, age, u.priority.taken(now, int(d.Taken), waited, u.terms.shortQueue).largeBytes)
 	}
 	if d.Throttled != nil {
 		u.creditAt = now // it is busy, and not stalled
@@ -193,7 +192,9 @@ func (u *uplink) pause(now clock.Instant, holdsReads func(principal string) bool
 		u.pausePriority(now)
 	}
 	if !u.reads.turns.IsEmpty() {
-		u.reads.turns.Pause(func(t turn) bool { return holdsReads != nil && holdsReads(t.client.principal.GetName()) })
+		u.reads.turns.Pause(func(t turn) bool {
+			return u.terms.rests(now, t) || holdsReads != nil && holdsReads(t.client.principal.GetName())
+		})
 	}
 }
 
@@ -216,6 +217,8 @@ func (u *uplink) mustWait(now clock.Instant, t turn) bool {
 	switch {
 	case k == nil, k.tooLate(now): // it only goes on to be shed, at no cost to those behind it
 		return false
+	case u.terms.rests(now, t):
+		return true
 	case k.Change == nil && k.Open == nil:
 		return false
 	case u.isThrottled(now, principal):
@@ -224,19 +227,14 @@ func (u *uplink) mustWait(now clock.Instant, t turn) bool {
 	return t.class == classLargeChange && (u.isOverPace(now, principal) || u.large.mustWait(now, principal))
 }
 
-func (u *uplink) demand(now clock.Instant, q *callQueue, proxies int) demand {
-	return demand{proxies: proxies, principals: q.turns.Principals(), isShared: u.shared(now), pingDelay: u.pingDelay}
-}
-
 // canSend reports whether calls are waiting in a queue, and its window has room for them. Proxies is how many the cell has.
 func (u *uplink) canSend(now clock.Instant, q *callQueue, proxies int) bool {
-	return q.turns.Len() > 0 && q.isOpen(now, u.demand(now, q, proxies))
+	return q.turns.Len() > 0 && q.isOpen(now, proxies)
 }
 
 // takeBatch returns a batch from a queue, or nil, and the calls that have waited too long for it, which the caller must refuse.
 func (u *uplink) takeBatch(now clock.Instant, q *callQueue, contents *contentCache, proxies int) (_ *pb.Uplink, shed []callRef) {
-	d := u.demand(now, q, proxies)
-	limit, sent := q.limit(now, d), sentBatch{at: now}
+	limit, sent := q.limit(proxies), sentBatch{at: now}
 	var calls []*pb.Call
 	for q.turns.Len() > 0 && !sent.fillsBatch() && q.out.isWithin(limit) {
 		isLarge, first := false, u.large.first
@@ -256,8 +254,6 @@ func (u *uplink) takeBatch(now clock.Instant, q *callQueue, contents *contentCac
 				return 0
 			case k.Read != nil:
 				k.cached = contents.get(k.Read)
-			case d.isShared && isLarge:
-				u.largeChanges.Charge(now, c.principal.GetName(), share.Cost(k.size, largePerSecond))
 			}
 			k.sent = true
 			calls = append(calls, k.message(now, c))

@@ -84,36 +84,6 @@ func TestManyProxiesTogetherSendOnlySoManyChanges(t *testing.T) {
 	}
 }
 
-// Another principal's calls wait behind all of those, so a master that is behind must not be sent more.
-func TestAHerdHasMoreInFlightOnlyIfTheMasterIsFar(t *testing.T) {
-	const herd, slow = 5000, 200 * time.Millisecond
-	for name, c := range map[string]struct {
-		first       time.Duration
-		least, most int
-	}{"busy": {time.Millisecond, 80, 240}, "far": {slow, 800, fullBatches * maxBatchCalls}} {
-		w, now := newTenants(herd), clock.Instant(0)
-		step := func(d time.Duration, taken uint32) int {
-			now = now.Add(d)
-			w.Tick(now)
-			w.FromReplica("r1", &pb.Downlink{Epoch: 1, Shared: true, Taken: taken})
-			return len(w.callers())
-		}
-		w.ask(0, writeOf(1, nil))
-		step(0, 0)
-		step(c.first, 1)
-		for id := range ClientID(herd) {
-			w.ask(id, writeOf(2, nil))
-		}
-		for range fullBatches {
-			step(4*time.Millisecond, 0)
-		}
-		step(slow, 1)
-		if out := w.uplink.priority.out.calls; out < c.least || out > c.most {
-			t.Errorf("a %s master has %d calls to take, want %d to %d", name, out, c.least, c.most)
-		}
-	}
-}
-
 func TestANetworkThatTurnsSlowIsNotTakenForABusyMaster(t *testing.T) {
 	if took := timeToSend(0, 120*time.Millisecond); took > 3*time.Second {
 		t.Errorf("the calls took %v to send", took)
@@ -129,15 +99,14 @@ func TestARoundTripThatGrowsALittleIsNotTakenForABusyMaster(t *testing.T) {
 
 // timeToSend returns how long a principal's backlog takes to leave, by a link whose first call met another delay.
 func timeToSend(first, delay time.Duration) time.Duration {
-	const calls = 4000 // what a principal may send in about two seconds, beside others
+	const calls = 4000
 	w := newWorld()
-	w.relay.uplink.sharedUntil = clock.Never
 	send := func(id uint64) {
 		w.relay.FromClient(w.now, 1, &pb.ClientFrame{Requests: []*pb.Request{writeOf(id, make([]byte, 500))}})
 	}
 	allSent := func() bool {
 		for _, id := range w.calls {
-			w.answer(id, w.conns[id], &pb.Downlink{Epoch: 1, Taken: 1})
+			w.answer(id, w.conns[id], &pb.Downlink{Epoch: 1, Taken: 1, WaitedMicros: 1, ShortQueue: true})
 		}
 		w.calls = nil
 		return w.relay.uplink.priority.turns.IsEmpty()

@@ -44,7 +44,7 @@ type uplink struct {
 	large           largeWindow
 
 	contention     share.Contention
-	sharedUntil    clock.Instant // the master has said that it is contended
+	terms          terms
 	throttled      []string      // the principals of which it has changes enough
 	throttledUntil clock.Instant // unless it says so again
 }

@@ -136,6 +136,7 @@ func (r *Relay) startCall(c *client, request *pb.Request) {
 		request.Read.First = false // the master would log it without asking if there is a session
 	}
 	size := request.SizeVT()
+	r.uplink.terms.measure(r.now, &c.tenant.demand)
 	demand := c.noteRequest(r.now, request, size)
 	r.uplink.contention.Note(r.now, c.principal.GetName(), demand) // even if it is refused, or is for status
 	r.stats.Requests++

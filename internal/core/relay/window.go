@@ -6,9 +6,8 @@ package relay
 //
 // The window counts calls and not batches, so a master with time to spare makes nobody wait for credit, however far off it is.
 //
-// Turns are not enough for a principal that makes one call at a time. It also waits behind all that another has already sent.
-// Much of that wait is in the log, of which credit says little. So while there is such a caller beside a busy principal (demand.go),
-// the cell counts as shared, and each also keeps to a modest rate.
+// A light principal has its turn at once, but still waits behind all that a flood has sent. So while one is calling the target is lower.
+// That is not enough for one that makes a call at a time: see rests.go.
 
 import (
 	"time"
@@ -26,19 +25,16 @@ const (
 	maxWindowBytes = fullBatches * maxBatchBytes
 	cellCalls      = 16 << 10
 	minWindowCalls = 128
-	// However slow the master is, a principal that has it to itself may have this much out.
+	// However slow the master is, a proxy may have this much out.
 	minWindowBytes = 32 << 10
 
 	// An Open is small, but costs the master as much as a write of this size.
 	openWork = 1 << 10
 
-	// While the cell is shared, each principal may have turnBytes out, and sharedPerSecond for as long as credit takes.
-	// Of that time only maxSharedWait more than the network's counts, or a slower master would be sent more.
-	turnBytes       = 2 << 10
-	sharedPerSecond = 2 << 20
-	maxSharedWait   = 2 * pb.QueueTarget
-	// One that finds another's larger window out waits no longer than this for a turn.
-	maxTurnWait = pb.QueueTarget / 10
+	// shortQueueTarget is about the least that keeps entries large enough to be efficient.
+	shortQueueTarget = pb.QueueTarget / 4
+	// windowStep is what a window gains in each round trip, so that busy proxies come to have equal ones.
+	windowStep = 2 << 10
 
 	// Each batch costs both ends a system call. So once fullBatches are out, those that are not full
 	// go this many to a round trip, and wait for credit only if it is so late that twice as many are out.
@@ -91,34 +87,19 @@ type creditWindow struct {
 	out     load        // of those, and of the one that is being made
 
 	closedBy int // bytes of work less than maxWindowBytes for which the master has time
-	heldUp   int // what a failover has left, which goes at once whoever is calling, less what has been taken since
 
 	quickest time.Duration // that any batch has been out; zero until one has been taken
 	isFull   bool          // the latest batch left no room, and no credit has come since
 	queued   time.Duration // for which the last call to be sent had waited at the proxy
 }
 
-// A demand is what a window's size depends on, besides the master's credit.
-type demand struct {
-	proxies    int // that the cell has
-	principals int // that have calls waiting for the window
-	isShared   bool
-	pingDelay  time.Duration
-}
-
-// limit returns how much may be out, at most one call over.
-func (w *creditWindow) limit(now clock.Instant, d demand) load {
-	limit := load{calls: min(max(cellCalls/max(d.proxies, 1), minWindowCalls), fullBatches*maxBatchCalls), bytes: maxWindowBytes}
-	limit.work = minWindowBytes + maxWindowBytes - w.closedBy
-	if !d.isShared {
-		return limit
+// limit returns how much may be out, at most one call over, in a cell of so many proxies.
+func (w *creditWindow) limit(proxies int) load {
+	return load{
+		calls: min(max(cellCalls/max(proxies, 1), minWindowCalls), fullBatches*maxBatchCalls),
+		bytes: maxWindowBytes,
+		work:  minWindowBytes + maxWindowBytes - w.closedBy,
 	}
-	wait := min(w.age(now), maxSharedWait+max(w.quickest, d.pingDelay))
-	limit.work = min(limit.work, w.heldUp+d.principals*(turnBytes+int(wait*sharedPerSecond/time.Second)))
-	if n := len(w.batches); n > 0 && n < fullBatches && now.Sub(w.batches[n-1].at) >= maxTurnWait {
-		limit.work = max(limit.work, w.out.work+d.principals*turnBytes)
-	}
-	return limit
 }
 
 // age returns for how long the oldest batch has been out.
@@ -130,18 +111,18 @@ func (w *creditWindow) age(now clock.Instant) time.Duration {
 }
 
 // isOpen reports whether a batch may be sent.
-func (w *creditWindow) isOpen(now clock.Instant, d demand) bool {
+func (w *creditWindow) isOpen(now clock.Instant, proxies int) bool {
 	if n := len(w.batches); n >= fullBatches && !w.batches[n-1].fillsBatch() {
 		isDue := now.Sub(w.batches[n-1].at) > max(w.age(now), w.quickest)/batchesPerTrip
 		if !isDue || n >= 2*batchesPerTrip {
 			return false
 		}
 	}
-	return w.out.isWithin(w.limit(now, d))
+	return w.out.isWithin(w.limit(proxies))
 }
 
 // taken takes the master's credit for some batches, of which the last waited so long there, or zero if it does not say. It returns their load.
-func (w *creditWindow) taken(now clock.Instant, batches int, waited time.Duration) (credited load) {
+func (w *creditWindow) taken(now clock.Instant, batches int, waited time.Duration, shortQueue bool) (credited load) {
 	batches = min(batches, len(w.batches))
 	if batches == 0 {
 		return credited
@@ -154,11 +135,17 @@ func (w *creditWindow) taken(now clock.Instant, batches int, waited time.Duratio
 		w.quickest = trip
 	}
 	if waited > 0 {
-		w.resize(credited.work, growth(trip-waited+pb.QueueTarget, trip))
+		target := pb.QueueTarget
+		if shortQueue { // but little is gained by a wait that is far shorter than the rest of the trip
+			target = min(max((trip-waited)/2, shortQueueTarget), target)
+		}
+		isInUse := 2*w.out.work >= maxWindowBytes-w.closedBy
+		if waited > target || isInUse || !shortQueue { // or a flood would come back from its rest to a wide window
+			w.resize(credited.work, growth(trip-waited+target, trip))
+		}
 	}
 	w.batches = w.batches[:copy(w.batches, w.batches[batches:])]
 	w.out.add(credited, -1)
-	w.heldUp = max(w.heldUp-credited.work, 0)
 	w.isFull = false
 	return credited
 }
@@ -167,13 +154,13 @@ func (w *creditWindow) taken(now clock.Instant, batches int, waited time.Duratio
 // changes it by the ratio of the trip that is wanted to this one, as in FAST TCP, but at most doubles it.
 func growth(wanted, trip time.Duration) float64 { return min(float64(wanted)/float64(trip), 2) - 1 }
 
-// resize takes credit for some work. The window also gains a turn in each round trip, so that busy proxies come to have equal ones.
+// resize takes credit for some work.
 func (w *creditWindow) resize(work int, growth float64) {
 	size := maxWindowBytes - w.closedBy
 	if growth < 0 {
 		size = min(size, w.out.work)
 	}
-	size += int(float64(work)*growth) + turnBytes*work/w.out.work
+	size += int(float64(work)*growth) + windowStep*work/w.out.work
 	w.closedBy = maxWindowBytes - min(max(size, 0), maxWindowBytes)
 }
 

@@ -45,6 +45,7 @@ type busyMaster struct {
 	cost, trip time.Duration
 	freeAt     clock.Instant
 	credits    []credit // oldest first
+	shortQueue bool
 }
 
 type credit struct {
@@ -79,7 +80,7 @@ func (m *busyMaster) run(d time.Duration) (busy float64, longest time.Duration) 
 			m.credits = m.credits[1:]
 			calls += c.calls
 			longest = max(longest, c.waited)
-			m.say(&pb.Downlink{Taken: 1, WaitedMicros: uint32(max(c.waited.Microseconds(), 1))})
+			m.say(&pb.Downlink{Taken: 1, ShortQueue: m.shortQueue, WaitedMicros: uint32(max(c.waited.Microseconds(), 1))})
 		}
 	}
 	return float64(time.Duration(calls)*m.cost) / float64(d), longest
@@ -93,6 +94,21 @@ func TestAFullMasterIsKeptBusyWithAShortQueue(t *testing.T) {
 			if busy, longest := m.run(time.Second); busy < 0.85 || longest > 2*pb.QueueTarget {
 				t.Errorf("at %v a call and %v away, it was %.2f busy, and calls waited there for %v", cost, trip, busy, longest)
 			}
+		}
+	}
+}
+
+// A light principal's calls wait behind all that is out, so only a master that is far may be sent much.
+func TestAHerdBesideALightPrincipalHasMoreInFlightOnlyIfTheMasterIsFar(t *testing.T) {
+	for name, c := range map[string]struct {
+		trip        time.Duration
+		least, most int
+	}{"busy": {time.Millisecond, 80, 240}, "far": {200 * time.Millisecond, 800, fullBatches * maxBatchCalls}} {
+		m := newBusyMaster(t, 30_000, 50*time.Microsecond, c.trip)
+		m.shortQueue = true
+		m.run(time.Second + 10*c.trip)
+		if out := m.uplink.priority.out.calls; out < c.least || out > c.most {
+			t.Errorf("a %s master has %d calls to take, want %d to %d", name, out, c.least, c.most)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tallowmere/bastion/internal/clock"
+	"github.com/tallowmere/bastion/internal/core/share"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -169,7 +170,7 @@ type Turn struct {
 	Now             clock.Instant
 	Epoch, Revision uint64
 	TermClock       int64
-	Shared          bool // several principals are calling (B3)
+	Terms           share.Terms // B3
 	// A proxy gets credit for the batches of each kind that were taken from it, if there is room for that kind.
 	RoomForReads, RoomForCalls bool
 }
@@ -219,7 +220,10 @@ func (q *Queue) flush(to ID, turn *Turn, send func(to ID, batch *pb.Downlink)) {
 		for _, batch := range batches {
 			batch.Epoch = turn.Epoch
 			batch.TermClock = turn.TermClock
-			batch.Shared = turn.Shared
+			batch.Shared = turn.Terms.IsContended()
+			batch.ShortQueue = turn.Terms.ShortQueue
+			batch.SparedBytes = uint32(turn.Terms.SparedBytes)
+			batch.RestMicros = uint32(turn.Terms.Rest.Microseconds())
 			batch.Revision = turn.Revision
 			batch.Results = q.hasResults
 			batch.AddChecksums()
