@@ -65,7 +65,7 @@ func (sh *Shard) open(ctx context.Context, g *group, slot, turn int) (*session, 
 	s := &session{shard: sh, group: g, slot: slot, turn: turn, gate: newGate(sh.network.dial)}
 	var err error
 	zone := cmp.Or(sh.Zone, sh.w.ZoneOfSession(g.Group, slot))
-	if s.client, err = sh.dial(ctx, s.gate.dial, system.Terms{Lease: g.Lease.Duration, Grace: g.Grace.Duration, Herd: g.Herd, Zone: zone}); err != nil {
+	if s.client, err = sh.dial(ctx, s.gate.dial, system.Terms{Lease: g.Lease.Duration, Grace: g.Grace.Duration, Herd: g.Herd, Principal: g.Principal, Zone: zone}); err != nil {
 		return nil, err
 	}
 	s.prefetcher, _ = s.conn.(system.Prefetcher)

@@ -71,11 +71,9 @@ func Start(of system.System, cfg Config) (_ *System, err error) {
 	return s, nil
 }
 
-var herd = &pb.Principal{Name: system.HerdName, Role: pb.Principal_ADMIN}
-
 func principalInClear(terms system.Terms) *pb.Principal {
-	if terms.Herd {
-		return herd
+	if name := terms.NameInClear(); name != "" {
+		return &pb.Principal{Name: name, Role: pb.Principal_ADMIN}
 	}
 	return wire.Anonymous
 }

@@ -90,8 +90,8 @@ func appliedBy(ctx context.Context, replica cell.Node, opts ...bastion.Option) (
 
 // Dial implements System.
 func (Bastion) Dial(ctx context.Context, addrs []string, dial Dialer, terms Terms) (Session, error) {
-	if terms.Herd {
-		return dialBastion(ctx, addrs, dial, terms, bastion.WithPrincipal(HerdName, true))
+	if name := terms.NameInClear(); name != "" {
+		return dialBastion(ctx, addrs, dial, terms, bastion.WithPrincipal(name, true))
 	}
 	return dialBastion(ctx, addrs, dial, terms)
 }

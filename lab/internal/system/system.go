@@ -65,6 +65,19 @@ type Terms struct {
 	Zone         string
 	// Herd asks to be the principal that herds are, if the system has principals.
 	Herd bool
+	// Principal asks likewise to be the one of this number, unless it is zero.
+	Principal int
+}
+
+// NameInClear returns the principal that a session claims to be in a cell without TLS, or "" if it claims none.
+func (terms Terms) NameInClear() string {
+	switch {
+	case terms.Herd:
+		return HerdName
+	case terms.Principal != 0:
+		return fmt.Sprint(clientPrefix, terms.Principal)
+	}
+	return ""
 }
 
 // Check returns an error unless a session has been granted what it asked for.

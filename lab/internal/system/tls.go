@@ -93,7 +93,15 @@ func (s *SecureBastion) Principal(terms Terms) string {
 	if terms.Herd {
 		return HerdName
 	}
-	return s.names[rand.N(len(s.names))]
+	return s.names[s.clientFor(terms)]
+}
+
+// clientFor returns an index of names and clients.
+func (s *SecureBastion) clientFor(terms Terms) int {
+	if terms.Principal != 0 {
+		return (terms.Principal - 1) % len(s.names)
+	}
+	return rand.N(len(s.names))
 }
 
 func (s *SecureBastion) anyClient() bastion.Option {
@@ -113,7 +121,7 @@ func (s *SecureBastion) Applied(ctx context.Context, replica cell.Node) (uint64,
 // Dial implements System.
 func (s *SecureBastion) Dial(ctx context.Context, addrs []string, dial Dialer, terms Terms) (Session, error) {
 	if !terms.Herd {
-		return dialBastion(ctx, addrs, dial, terms, s.anyClient())
+		return dialBastion(ctx, addrs, dial, terms, bastion.WithCredentials(s.clients[s.clientFor(terms)]))
 	}
 	creds, err := s.herd()
 	if err != nil {

@@ -81,6 +81,7 @@ func validateFileset(f *Fileset) error {
 func (w *Workload) validateGroup(g *Group) error {
 	err := errors.Join(
 		need(g.Sessions > 0, "sessions must be 1 or more"),
+		need(g.Principal == 0 || g.Principal > 0 && !g.Herd, "principal must be 1 or more, and a herd has its own"),
 		need(g.Ephemeral == nil || g.Ephemeral.Dirs > 0, "ephemeral needs dirs of 1 or more"),
 		need(inRange(g.Churn.Rate, maxRate) && inRange(g.Churn.Crash, 1), "churn needs a rate of 0 or more, and crash from 0 to 1"),
 		need(g.Elect == nil || w.Locksets[g.Elect.On] != nil, "elect must be on a lockset"),

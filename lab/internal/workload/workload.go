@@ -53,6 +53,7 @@ type Group struct {
 	Lease     Duration // that they ask for; zero for the system's default
 	Grace     Duration // likewise
 	Herd      bool     // they are one principal's, and their operations are timed apart
+	Principal int      // if not zero, they are all the principal of this number
 	Ephemeral *Ephemeral
 	Churn     Churn
 	Elect     *Elect
