@@ -77,6 +77,9 @@ func (a admission) isNoRoom(reply *pb.Reply) bool {
 	return reply == errClientFull || reply == a.errPoolFull
 }
 
+// keptFromWaits is how much of a principal's share its waits for locks and its long polls must leave to its other calls.
+func (a admission) keptFromWaits() int { return a.calls.Size() / 48 }
+
 func (a admission) usedBytes() int { return a.calls.Used() + a.reserve.Used() }
 
 // admit returns a call that is charged for a new request, or else the reply that turns the request away.
@@ -94,6 +97,8 @@ func (a admission) admit(now clock.Instant, c *client, request *pb.Request, size
 		return nil, errNotAdmin, 0
 	case c.callsLike(request) >= maxClientCalls, c.callBytes+size > maxClientBytes:
 		return nil, errClientFull, 0
+	case !isDueAnAnswer(request) && !a.calls.Fits(c.principal.GetName(), size+a.keptFromWaits()):
+		return nil, a.errPoolFull, 0
 	case now.Sub(creditAt) < stalledAfter && wouldTimeOut(now, request, c.unsent.calls[k.class()]):
 		return nil, errOverloaded, now.Sub(c.unsent.calls[k.class()][0].queuedAt)
 	}

@@ -33,7 +33,11 @@ func (w *lockWaits) remove(k *call) {
 }
 
 // displaceWaits makes room for a call of a client's principal, for as long as waits have most of what that holds.
-func (r *Relay) displaceWaits(c *client, size int) {
+func (r *Relay) displaceWaits(c *client, request *pb.Request, size int) {
+	size += overhead(request)
+	if !isDueAnAnswer(request) {
+		size += r.admission.keptFromWaits()
+	}
 	waits, pool, principal := &c.tenant.waits, r.admission.calls, c.principal.GetName()
 	for waits.bytes > 0 && !pool.Fits(principal, size) && waits.bytes > pool.Held(principal)/2 {
 		oldest := waits.calls.Front().Value.(callRef)

@@ -76,3 +76,30 @@ func TestAConnectionsWaitsForLocksLeaveItRoomForCalls(t *testing.T) {
 		t.Errorf("%d calls were sent, and %d refused", sent, w.refused[0])
 	}
 }
+
+func TestWaitsThatCannotGiveWayLeaveTheirPrincipalRoomForCalls(t *testing.T) {
+	const clients, each, user, writes = 1700, 100, 5000, 500
+	for name, wait := range map[string]func(uint64) *pb.Request{
+		"waits for locks that have not been sent": awaitOf,
+		"watches": func(id uint64) *pb.Request {
+			return &pb.Request{Id: id, Read: &pb.Read{Name: "/f", Interest: id, Known: 1, Wait: true}}
+		},
+	} {
+		w := &recorder{refused: map[ClientID]int{}}
+		w.Relay = NewWithin(w, budget.Proxy(512<<20))
+		w.announce("r1", 1)
+		for c := range ClientID(clients) {
+			w.Connect(c, nil, 100+uint64(c))
+			for id := range uint64(each) {
+				w.ask(c, wait(1+id))
+			}
+		}
+		w.Connect(user, nil, 99)
+		for id := range uint64(writes) {
+			w.ask(user, writeOf(1+id, make([]byte, 1000)))
+		}
+		if w.refused[user] > 0 || w.refused[clients-1] == 0 {
+			t.Errorf("beside %s, %d writes were refused, and %d of the last client's waits", name, w.refused[user], w.refused[clients-1])
+		}
+	}
+}

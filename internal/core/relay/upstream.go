@@ -141,7 +141,7 @@ func (r *Relay) startCall(c *client, request *pb.Request) {
 	r.uplink.contention.Note(r.now, c.principal.GetName(), demand) // even if it is refused, or is for status
 	r.stats.Requests++
 	r.stats.RequestBytes += uint64(size)
-	r.displaceWaits(c, size+overhead(request))
+	r.displaceWaits(c, request, size)
 	k, refusal, retryAfter := r.admission.admit(r.now, c, request, size, r.uplink.creditAt)
 	if refusal != nil {
 		c.waiting.noteRefused(request) // mutant:trim-noteRefused
