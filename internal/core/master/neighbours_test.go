@@ -145,3 +145,34 @@ func TestWhatNeighboursKeep(t *testing.T) {
 		})
 	}
 }
+
+// Changes that wait for a cacher hold no credit, so no proxy's window bounds how many are ready at once.
+func TestChangesThatWaitedForACacherDoNotAllGoAheadOfAnotherPrincipal(t *testing.T) {
+	const sessions, each = 200, 50
+	c := newTenants(t, sessions+1)
+	cacher := c.client(fmt.Sprint("m", sessions))
+	c.readToCache(cacher, "/mallory/x")
+	c.settle()
+	cacher.frozen = true
+	ahead, isDone := 0, false
+	for s := range sessions * each {
+		c.client(fmt.Sprint("m", s%sessions)).session.Change(c.now, txn(writeOp("/mallory/x", nil)).Txn, func(*pb.Reply, error) {
+			if !isDone {
+				ahead++
+			}
+		})
+	}
+	c.advance(time.Second)
+	if parked := c.master.AdmittedChanges(); parked != sessions*each {
+		t.Fatalf("%d changes wait for the cacher", parked)
+	}
+	c.call("a", txnIn(1, writeOp("/alice/f", nil)))
+	c.logHeld, cacher.frozen = true, false
+	c.settle()
+	c.client("a").session.Change(c.now, txn(writeOp("/alice/f", nil)).Txn, func(*pb.Reply, error) { isDone = true })
+	c.settle()
+	c.logHeld = false
+	if c.advance(time.Second); !isDone || ahead > sessions*each/4 {
+		t.Errorf("%d changes went ahead of another principal's; it was done: %v", ahead, isDone)
+	}
+}
