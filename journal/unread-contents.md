@@ -50,4 +50,4 @@ With its manifests zeroed, a start took 0.2 s for 1 MB of contents, and 2.8 s fo
 ## Still open
 
 - A start with a damaged log or `BASTION` label sets the data aside, even if no record is lost. A salvage then saves it all. To go on by itself a start would have to know whose directory it is, and that the log's end is whole.
-- If a damaged block holds nodes, and the process is killed before its rebuild, no copy is left. That is in the guarantees.
+- If a damaged block holds nodes, and the process is killed before its rebuild, no copy is left. [The other blocks are now saved](bugs/damaged-block-cost-a-cell-of-one-every-node.md).

@@ -63,8 +63,9 @@ func Salvage(ctx context.Context, dir string, upTo uint64, file string, progress
 }
 
 type salvager struct {
-	skipsDamage bool // see SalvageSoundFiles
-	opts        storage.Options
+	skipsDamage  bool // see SalvageSoundFiles
+	skipsRecords bool // see salvageremains.go
+	opts         storage.Options
 }
 
 func (s salvager) run(ctx context.Context, dir string, upTo uint64, file string, progress Progress) (Salvaged, error) {
@@ -73,6 +74,10 @@ func (s salvager) run(ctx context.Context, dir string, upTo uint64, file string,
 		return Salvaged{}, err
 	}
 	result, err := s.salvage(ctx, dir, upTo, file, progress)
+	if _, isLost := errors.AsType[storeError](err); isLost && s.skipsDamage && errors.Is(err, storage.ErrDamaged) {
+		s.skipsRecords = true
+		result, err = s.salvage(ctx, dir, upTo, file, progress)
+	}
 	if unusable := errors.Is(err, storage.ErrDamaged) || errors.Is(err, errNeverJoined); unusable && len(copies) > 0 {
 		err = fmt.Errorf("%w; try the data that it set aside, in %q", err, copies)
 	} else if unusable {
@@ -82,7 +87,15 @@ func (s salvager) run(ctx context.Context, dir string, upTo uint64, file string,
 	return result, err
 }
 
+// A storeError comes before anything has been written.
+type storeError struct{ error }
+
+func (e storeError) Unwrap() error { return e.error }
+
 func (s salvager) open(dir string) (*storage.Salvage, error) {
+	if s.skipsRecords {
+		return storage.OpenRemains(dir, s.opts)
+	}
 	if s.skipsDamage {
 		return storage.OpenDamagedSalvage(dir, s.opts)
 	}
@@ -93,15 +106,15 @@ func (s salvager) salvage(ctx context.Context, dir string, upTo uint64, file str
 	progress.report("reading %s", dir)
 	source, err := s.open(dir)
 	if err != nil {
-		return Salvaged{}, err
+		return Salvaged{}, storeError{err}
 	}
 	defer source.Close()
 	r, err := s.loadStore(ctx, source)
 	if err != nil {
-		return Salvaged{}, fmt.Errorf("%s: %w", dir, err)
+		return Salvaged{}, storeError{fmt.Errorf("%s: %w", dir, err)}
 	}
-	result := Salvaged{Replica: source.Replica, CommittedIndex: r.at.Index, Warnings: warningsOf(source)}
-	if r.hasWrongSum {
+	result := Salvaged{Replica: source.Replica, CommittedIndex: r.at.Index, Warnings: append(warningsOf(source), r.losses...)}
+	if r.hasWrongSum && r.remains == nil {
 		result.Warnings = append(result.Warnings, fmt.Sprintf("SUSPECT: In the store %v.", state.ErrWrongSum))
 	}
 	if cell := r.at.Cell(); cell != 0 {
@@ -194,6 +207,9 @@ type replay struct {
 	omitted [][]byte
 	// found has the contents that were unread and have been found, by their keys.
 	found map[string][]byte
+	// remains stand for the store's records if some of those are lost, and losses say which.
+	remains state.Remains
+	losses  []string
 
 	storedIndex    uint64          // where it began
 	sums           map[uint64]bool // all that the state has had since
@@ -215,12 +231,17 @@ func (s salvager) loadStore(ctx context.Context, source *storage.Salvage) (*repl
 		return nil, err
 	}
 	r := &replay{salvager: s, at: at, storedIndex: at.Index, state: state.New(), early: source.IsEarly()}
-	scan, restored := store.Scan, r.state.Restored
-	if s.skipsDamage {
-		scan = func(visit func(key, value []byte) error) error {
-			return store.ScanBefore(state.FirstContentsKey, visit)
+	if s.skipsRecords {
+		if err := r.readRemains(ctx, source); err != nil {
+			return nil, err
 		}
-		restored = r.state.RestoredWithoutContents
+	}
+	scan, restored := state.Scan(store.Scan), r.state.Restored
+	if s.skipsDamage {
+		scan, restored = r.allButContents(source), r.state.RestoredWithoutContents
+	}
+	if r.remains != nil {
+		restored = r.state.RestoredFromRemains
 	}
 	err = scan(func(key, value []byte) error {
 		if state.IsLockKey(key) {
@@ -236,6 +257,7 @@ func (s salvager) loadStore(ctx context.Context, source *storage.Salvage) (*repl
 	if err != nil && !r.hasWrongSum {
 		return nil, fmt.Errorf("%w: %w", storage.ErrDamaged, err)
 	}
+	r.hasWrongSum = r.hasWrongSum || r.remains != nil
 	r.sums = map[uint64]bool{r.state.Sum(): true}
 	return r, nil
 }

@@ -67,7 +67,7 @@ func (r *replay) writeSnapshot(ctx context.Context, w io.Writer, source *storage
 // soundRecords returns a scan of the store that reads only those contents which the backup needs.
 func (r *replay) soundRecords(source *storage.Salvage) state.Scan {
 	return func(visit func(key, value []byte) error) error {
-		if err := source.Store.ScanBefore(state.FirstContentsKey, visit); err != nil {
+		if err := r.allButContents(source)(visit); err != nil {
 			return err
 		}
 		for _, path := range r.state.Contents.Spilled() {

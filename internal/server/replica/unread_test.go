@@ -392,10 +392,22 @@ func TestReplicaWithUnreadFilesIsRepairedOnceThereAreOtherVoters(t *testing.T) {
 	expectRepair(ctx, t, cell, c)
 }
 
+func TestCellOfOneThatStartsWithAWrongByteInABlockOfNodesLosesNothing(t *testing.T) {
+	s := startSole(t, 1, 1000)
+	must(t, s.Replicas[0].Close())
+	s.replace(smallContents, "!")
+	s.start()
+	for path, want := range s.files {
+		if f, err := s.client.Fetch(s.ctx, path); err != nil || f.Data != want {
+			t.Errorf("%s has %.20q: %v", path, f.Data, err)
+		}
+	}
+}
+
 func TestKnownIssueCellOfOneThatStartsWithADamagedBlockOfNodesLosesThem(t *testing.T) {
 	s := startSole(t, 1, 1000)
 	must(t, errors.Join(s.client.Close(), s.Replicas[0].Close()))
-	s.replace(smallContents, "!")
+	s.replace(smallContents, "!!!!!!!!")
 	must(t, s.Restart(0))
 	knownbug.Expect(t, func() error {
 		if len(s.glob("quarantine")) > 0 {

@@ -68,6 +68,9 @@ func openDatabase(dir folder, opts Options, create bool) (*database, error) {
 		dir: dir, latch: newFailureLatch(), flushSize: opts.FlushSize, fullDisk: opts.fullDisk,
 		flushRequest: make(chan struct{}, 1), flushed: make(chan struct{}),
 	}
+	if opts.mayBeDamaged {
+		opts.FS = mendingFS{opts.FS, opts.mends}
+	}
 	retrying := retryingFS{opts.FS, opts.fullDisk, func() bool { return db.live.Load() && db.latch.err() == nil }}
 	opts.FS = catalogFS{compactionFS{retrying, &db.scheduler.written, largeCompaction * opts.FlushSize}, &db.catalog}
 	opts.FS = gatheringFS{sparingFS{opts.FS}}

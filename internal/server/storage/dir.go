@@ -68,6 +68,7 @@ type Options struct {
 
 	readOnly     bool   // for a Salvage
 	mayBeDamaged bool   // see OpenDamagedSalvage
+	mends        bool   // see mend.go
 	logBase      uint64 // see OpenStore
 	fullDisk     *fullDisk
 

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // An Exporter passes every record of a state to add. It may ask stored for those that only the old Store has,
@@ -106,7 +107,16 @@ func (db *database) checkBlobOf(stored []byte) error {
 			_, err = db.dir.fs.Stat(db.dir.join(blobName(id)))
 		}
 	}
-	return cmp.Or(err, iter.Close())
+	seekErr := iter.Close()
+	if seekErr == nil {
+		return err
+	}
+	// The seek reads every table that may have the key. A Get ends at the newest that does, so may still succeed.
+	levels, err := db.pebble.SSTables()
+	if cmp.Or(err, checkBlobsExist(db.dir, slices.Concat(levels...))) != nil {
+		return seekErr
+	}
+	return nil
 }
 
 func (db *database) checkView(check func(*View) error) error {

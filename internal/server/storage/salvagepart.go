@@ -6,10 +6,10 @@ import (
 )
 
 // OpenDamagedSalvage is OpenSalvage for a Store of which some blocks may be unreadable.
-// Read it by View.ScanBefore and Get, which go on after damage.
+// Read it by View.ScanBefore and Get, which go on after damage, and hold its records to their sum (mend.go).
 func OpenDamagedSalvage(path string, opts Options) (*Salvage, error) {
-	opts.mayBeDamaged = true
-	return OpenSalvage(path, opts)
+	opts.mends = true
+	return OpenRemains(path, opts)
 }
 
 // ScanBefore is Scan for the records before a key, or for all if that is empty. It works in a Store that has stopped.

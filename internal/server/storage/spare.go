@@ -132,6 +132,7 @@ func (d *Dir) openDamaged(name string, fs vfs.FS, logBase uint64) (*Store, error
 	opts.FS = unlockedFS{fs}
 	opts.readOnly = true
 	opts.mayBeDamaged = true
+	opts.mends = true
 	db, err := openDatabase(d.root.sub(name), opts, false)
 	if err != nil {
 		return nil, err

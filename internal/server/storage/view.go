@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -31,7 +32,10 @@ func (db *database) view() (*View, error) {
 	}
 	v := &View{db: db, iter: iter, evictions: db.reclaimer.evictions.Load()}
 	v.horizon = placeHorizon{db.places.lastSave.Load(), lastFile} // if a Save has come between, it leaves out more
-	if err := v.readPosition(); err != nil {
+	if err = v.readPosition(); err != nil && db.options.DisableConsistencyCheck {
+		err = v.getPosition() // the damage may be only to an older table
+	}
+	if err != nil {
 		return nil, errors.Join(db.fail(err), v.Close())
 	}
 	return v, nil
@@ -50,6 +54,18 @@ func (v *View) readPosition() error {
 		return damaged("records have no position")
 	}
 	return nil
+}
+
+func (v *View) getPosition() error {
+	value, closer, err := v.db.pebble.Get([]byte(positionKey))
+	if err != nil {
+		return err
+	}
+	var ok bool
+	if v.Position, ok = parsePosition(bytes.Clone(value)); !ok {
+		err = damaged("records have no position")
+	}
+	return errors.Join(err, closer.Close())
 }
 
 // Scan visits every record in key order, and stops at the first error. The slices
