@@ -79,6 +79,9 @@ func (e *recordEncoder) encode(m pb.Message) []byte {
 func (e *recordEncoder) sortKeys(n int, keyAt func(int) (kind byte, rest string)) []changedKey {
 	keys := make([]changedKey, n)
 	for i := range keys {
+		const ahead = 8
+		_, soon := keyAt(min(i+ahead, n-1))
+		prefetch.String(soon)
 		keys[i] = changedKey{e.key(keyAt(i)), i}
 	}
 	slices.SortFunc(keys, func(a, b changedKey) int {
@@ -115,11 +118,18 @@ func (e *recordEncoder) others(all []changedRecord, keys []changedKey) bool {
 	return true
 }
 
-func (e *recordEncoder) nodes(all []changedNode, keys []changedKey) bool {
+// prefetchNodes asks for the changes that follow one in key order, and for their nodes. It returns a node that has had time to come.
+func prefetchNodes(all []changedNode, keys []changedKey, i int) *node {
 	const ahead = 4
+	after := func(n int) *changedNode { return &all[keys[min(i+n, len(keys)-1)].place] }
+	prefetch.Object(after(3 * ahead))
+	prefetch.Object(after(2 * ahead).node)
+	return after(ahead).node
+}
+
+func (e *recordEncoder) nodes(all []changedNode, keys []changedKey) bool {
 	for i, k := range keys {
-		prefetch.Object(all[keys[min(i+2*ahead, len(keys)-1)].place].node)
-		if soon := all[keys[min(i+ahead, len(keys)-1)].place].node; soon != nil && !soon.isExternal() {
+		if soon := prefetchNodes(all, keys, i); soon != nil && !soon.isExternal() {
 			prefetch.String(soon.contents)
 		}
 		if isRepeated(keys, i) {
@@ -143,6 +153,7 @@ func (e *recordEncoder) nodes(all []changedNode, keys []changedKey) bool {
 func (e *recordEncoder) contents(all []changedNode, keys []changedKey) bool {
 	isDone := false // with the path at hand
 	for i, k := range keys {
+		prefetchNodes(all, keys, i)
 		changed := &all[k.place]
 		isDone = isDone && isRepeated(keys, i)
 		if isDone || !changed.withContents {

@@ -9,10 +9,14 @@ import (
 
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/prefetch"
 )
 
 // maxReadBytes is about the most old contents that are read from the store before their events are written.
 const maxReadBytes = 8 << 20
+
+// prefetchAhead is how many events ahead their paths and contents are asked of memory. They were written up to a second ago.
+const prefetchAhead = 4
 
 func needsStore(e *pb.HistoryEvent) bool {
 	return e.Old.GetHasContents() && len(e.Old.Contents) < int(e.Old.Size)
@@ -33,7 +37,10 @@ func (cr *contentsReader) withContents(store Store, events []*pb.HistoryEvent) i
 	return func(yield func(*pb.HistoryEvent) bool) {
 		for len(events) > 0 {
 			n := cr.readFirst(store, events)
-			for _, e := range events[:n] {
+			for i, e := range events[:n] {
+				soon := events[min(i+prefetchAhead, n-1)]
+				prefetch.String(soon.Path)
+				prefetch.Slice(soon.Old.GetContents())
 				if !yield(e) {
 					return
 				}
@@ -47,6 +54,7 @@ func (cr *contentsReader) withContents(store Store, events []*pb.HistoryEvent) i
 func (cr *contentsReader) readFirst(store Store, events []*pb.HistoryEvent) (n int) {
 	size := 0
 	for ; n < len(events) && size < maxReadBytes; n++ {
+		prefetch.Object(events[min(n+prefetchAhead, len(events)-1)].Old)
 		if e := events[n]; needsStore(e) {
 			cr.wanted = append(cr.wanted, e)
 			size += int(e.Old.Size)
@@ -54,7 +62,8 @@ func (cr *contentsReader) readFirst(store Store, events []*pb.HistoryEvent) (n i
 	}
 	cr.buffer = slices.Grow(cr.buffer[:0], size)
 	room, unplaced := cr.buffer[:size], cr.wanted[:0]
-	for _, e := range cr.wanted {
+	for i, e := range cr.wanted {
+		prefetch.String(cr.wanted[min(i+1, len(cr.wanted)-1)].Path)
 		e.Old.Contents, room = room[:e.Old.Size], room[e.Old.Size:]
 		if !store.ReadPlaced(state.ContentsKey(e.Path), e.Old.Contents) || !isOld(e, e.Old.Contents) {
 			unplaced = append(unplaced, e)

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tallowmere/bastion/internal/prefetch"
 )
 
 // Pebble's keys are the position's, and each record's behind a prefix.
@@ -152,10 +154,7 @@ func (db *database) save(at Position, records []Record) error {
 	if err := db.awaitFlushes(); err != nil {
 		return err
 	}
-	batch, err := db.newBatch(records)
-	if err == nil {
-		err = batch.Set([]byte(positionKey), at.appendTo(nil), nil)
-	}
+	batch, err := db.newBatch(at.appendTo(nil), records)
 	if err != nil {
 		return err
 	}
@@ -192,18 +191,23 @@ func (db *database) commit(batch *pebble.Batch, index uint64) error {
 	return db.err()
 }
 
-func (db *database) newBatch(records []Record) (batch *pebble.Batch, err error) {
-	const overhead = 16 // generous, for a record's kind, prefix and lengths
-	size := 4 << 10     // likewise, for a position
+// newBatch takes a position that may be nil. That goes first, so that a batch of sorted records needs no sorting.
+func (db *database) newBatch(position []byte, records []Record) (batch *pebble.Batch, err error) {
+	const overhead, ahead = 16, 4 // the first is generous, for a record's kind, prefix and lengths
+	size := 2*overhead + len(position)
 	for _, r := range records {
 		size += overhead + len(r.Key) + len(r.Value)
 	}
-	if size <= maxReusedBatch {
+	if size <= maxReusedBatch/2 { // Pebble may keep a larger one
 		size = 1 << bits.Len(uint(size-1)) // so that its buffer will fit the next
 	}
 	batch = db.pebble.NewBatchWithSize(size, pebble.WithMaxRetainedSizeBytes(maxReusedBatch))
+	if position != nil {
+		err = batch.Set([]byte(positionKey), position, nil)
+	}
 	key := []byte{recordPrefix}
 	for i := 0; i < len(records) && err == nil; i++ {
+		prefetch.Slice(records[min(i+ahead, len(records)-1)].Value)
 		key = append(key[:1], records[i].Key...)
 		if records[i].Delete {
 			err = batch.Delete(key, nil)

@@ -38,7 +38,7 @@ func (db *database) fill(source Source) error {
 		if len(records) == 0 {
 			return nil
 		}
-		batch, err := db.newBatch(records)
+		batch, err := db.newBatch(nil, records)
 		if err != nil {
 			return err
 		}

@@ -53,11 +53,13 @@ func (s *Store) Refill(key string, value []byte) error {
 	if err != nil || old[0] == nil || len(old[0]) > 0 { // mutant:S6-Refill
 		return err
 	}
-	batch, err := db.newBatch([]Record{{Key: []byte(key), Value: value}})
+	records := []Record{{Key: []byte(key), Value: value}}
+	batch, err := db.newBatch(nil, records)
 	if err != nil {
 		return err
 	}
 	saved, _ := db.progress()
+	db.places.markSave(records, saved.bytes+int64(batch.Len()))
 	return db.commit(batch, saved.index)
 }
 
