@@ -11,4 +11,7 @@ func Bypass(uintptr) error { return nil }
 // Load does nothing, since Evict has dropped nothing.
 func Load(uintptr, int) {}
 
+// ReadIfCached reads nothing, since it cannot tell what is cached.
+func ReadIfCached(uintptr, []byte, int64) bool { return false }
+
 func startWriteBack(uintptr) error { return nil }

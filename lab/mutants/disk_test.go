@@ -28,6 +28,8 @@ func init() {
 			edit("S1-gathered", "f.buf.Flush, ", "")},
 		{"S1", "a value that is read past the cache is not checked", catcher{"storage", "TestDamagedValueIsFoundByEveryKindOfRead"},
 			edit("S1-lent", " || !isSoundBlock(v.buffer)", "")},
+		{"S1", "a file is given the contents of another that was written with it", catcher{"master", "TestAShardReadsWhatTheKernelHasAndFetchesAllElse"},
+			edit("S1-lastRead", " && (*last).Path == f.Path", "")},
 		{"S1", "a place is used for a value that has been saved again", catcher{"storage", "TestAPlaceIsNeverThatOfAnotherVersion"},
 			edit("S1-unplaced", "span.first <= within.save", "span.first < 0")},
 		{"S1", "a flush vouches for the place of a later Save", catcher{"storage", "TestAPlaceIsNeverThatOfAnotherVersion"},

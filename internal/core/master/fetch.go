@@ -1,6 +1,7 @@
 package master
 
-// A read of contents that are not in memory is parked by its shard while they are fetched,
+// A shard itself reads small contents that have spilled, if the kernel has them in memory.
+// Any other read of spilled contents is parked by its shard while they are fetched,
 // and is then decided afresh: its session, its right and its leave to cache
 // may all have gone meanwhile. The coordinator only carries each Fetch to the store
 // and back, and no shard is stopped for one. state/contents.go has the design.
@@ -29,6 +30,11 @@ const (
 	fetchedOverhead = 256
 	// rechecksPerTurn is how many of the wanted files are looked at, to see if they have changed.
 	rechecksPerTurn = 8
+
+	// maxReadAtOnce is the largest file that a shard reads itself. That takes about as long as to park a read.
+	maxReadAtOnce = 16 << 10
+	// keptAtOnce is how many of those it keeps, so that a popular one takes no system call.
+	keptAtOnce = 256
 )
 
 // A Fetch reads some files' contents from the store, for one shard.
@@ -61,6 +67,9 @@ type fetchTable struct {
 
 	found            shard.Queue[*wantedFile] // oldest first
 	bytes, mostBytes int
+
+	readCached state.QuickRead          // may be nil
+	lastRead   [keptAtOnce]*state.Fetch // by generation
 }
 
 func newFetchTable(st *state.View, shards int) fetchTable {
@@ -76,6 +85,22 @@ func (t *fetchTable) contentsFor(r *shard.Read, path string) *state.Fetch {
 		return w.fetch
 	}
 	return nil
+}
+
+// readAtOnce takes a Fetch that has just been begun. It returns one that has found the same contents, or nil.
+func (t *fetchTable) readAtOnce(f *state.Fetch) *state.Fetch {
+	if t.readCached == nil || f.Size() > maxReadAtOnce {
+		return nil
+	}
+	last := &t.lastRead[f.Generation()%keptAtOnce]
+	if *last != nil && (*last).Generation() == f.Generation() && (*last).Path == f.Path { // mutant:S1-lastRead
+		return *last
+	}
+	if !f.Try(t.readCached) {
+		return nil
+	}
+	*last = f
+	return f
 }
 
 // awaitContents parks a read of a file that has spilled.

@@ -2,6 +2,7 @@ package master_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -100,4 +101,49 @@ func TestContentsDoNotPileUpAtAShardThatIsBehind(t *testing.T) {
 		r.runAside()
 		r.answerFetches(contents)
 	}
+}
+
+func TestAShardReadsWhatTheKernelHasAndFetchesAllElse(t *testing.T) {
+	r := newRig(t, version.Floor)
+	r.state = state.NewWith(state.ContentsLimits{})
+	cached, reads := map[string]string{}, 0
+	r.cached = func(key string, into []byte) bool {
+		reads++
+		return copy(into, cached[key]) > 0
+	}
+	r.takeOver()
+	sess := r.sessions("p", 1)[0]
+	write := func(files map[string]string) {
+		var ops []*pb.Op
+		for path, contents := range files {
+			ops = append(ops, &pb.Op{Kind: pb.Op_WRITE, Path: path, Contents: []byte(contents)})
+			cached[state.ContentsKey(path)] = contents
+		}
+		r.must(sess, txn(ops...))
+		r.state.TakeChanges()
+		r.state.Saved()
+	}
+	want := func(path, contents string, wantReads, wantFetched int) {
+		t.Helper()
+		reads = 0
+		id := r.send(sess, &pb.Request{Read: &pb.Read{Name: path}})
+		r.runAside()
+		fetched := r.answerFetches([]byte(contents))
+		r.runAside()
+		if got := r.replies[id].GetAnswer().GetContents(); string(got) != contents || reads != wantReads || fetched != wantFetched {
+			t.Errorf("%s has %.20q after %d reads and %d fetches, want %.20q after %d and %d", path, got, reads, fetched, contents, wantReads, wantFetched)
+		}
+	}
+	large := strings.Repeat("l", 100_000)
+	write(map[string]string{"/a": "one", "/b": "two", "/rotten": "six", "/evicted": "ten", "/large": large})
+	cached[state.ContentsKey("/rotten")] = "sax"
+	delete(cached, state.ContentsKey("/evicted"))
+	want("/a", "one", 1, 0)
+	want("/a", "one", 0, 0)
+	want("/b", "two", 1, 0) // it has the same generation
+	want("/rotten", "six", 1, 1)
+	want("/evicted", "ten", 1, 1)
+	want("/large", large, 0, 1)
+	write(map[string]string{"/b": "new"})
+	want("/b", "new", 1, 0)
 }

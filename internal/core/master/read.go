@@ -170,7 +170,7 @@ func (rd *reader) answer(now clock.Instant, sess *state.Session, r shard.Read, f
 	if r.Caller.Join(key) {
 		return
 	}
-	if !r.StatOnly && found.Spilled() && !found.Supply(rd.fetches.contentsFor(&r, r.Name)) {
+	if !r.StatOnly && found.Spilled() && !found.Supply(rd.fetches.contentsFor(&r, r.Name)) && !found.Supply(rd.fetches.readAtOnce(found.Fetch())) {
 		rd.awaitContents(sess, r, found)
 		return
 	}

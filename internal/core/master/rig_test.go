@@ -22,8 +22,9 @@ type rig struct {
 	term     uint64
 	state    *state.State
 	master   *master.Master
-	shards   master.Shards // of the next master
-	wideFrom int           // likewise
+	shards   master.Shards   // of the next master
+	wideFrom int             // likewise
+	cached   state.QuickRead // likewise
 	runner   lazyRunner
 	disk     map[string][]byte
 
@@ -99,6 +100,7 @@ func (r *rig) takeOver() {
 	r.term++
 	cfg := master.Config{Leases: &pb.Leases{Session: int64(pb.DefaultSessionLease), Cache: int64(pb.DefaultCacheLease), Grace: int64(pb.DefaultGrace)}}
 	cfg.Shards, cfg.AlwaysWideFrom = r.shards, r.wideFrom
+	cfg.ReadCached = r.cached
 	r.timed("takeover", func() { r.master = master.New(r.now, r.state.Epoch(r.term), r.state, cfg, nil, &master.WaitHistory{}) })
 	r.master.LinkUp(r.now, link)
 	r.turn()

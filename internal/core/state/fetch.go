@@ -22,6 +22,9 @@ func newFetch(path string, n *node) *Fetch {
 // Key returns that of the record to be read.
 func (f *Fetch) Key() string { return contentsKey(f.Path) }
 
+// Generation returns that of the contents that it is for.
+func (f *Fetch) Generation() uint64 { return f.generation }
+
 // Size returns that of the contents that it is for, or zero if it is nil.
 func (f *Fetch) Size() int {
 	if f == nil {
@@ -36,8 +39,16 @@ func (f *Fetch) SetFound(value []byte) {
 	f.isSound = IDOfContents(value) == f.expected // mutant:S1-Verify
 }
 
-// IsSound reports whether that value is the contents that it is for.
-func (f *Fetch) IsSound() bool { return f.isSound }
+// A QuickRead may fill a slice with the value at a key of the store, which has that size. It may also give wrong bytes.
+type QuickRead func(key string, into []byte) (isFilled bool)
+
+// Try reports whether a QuickRead has found the contents. If not, that says nothing against the store.
+func (f *Fetch) Try(read QuickRead) bool {
+	if contents := make([]byte, f.Size()); read(f.Key(), contents) {
+		f.SetFound(contents)
+	}
+	return f.isSound
+}
 
 // Found returns that value.
 func (f *Fetch) Found() []byte { return f.found }

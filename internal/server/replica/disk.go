@@ -76,22 +76,13 @@ func (r *Replica) writeStore() {
 func (r *Replica) fetch(f *node.Fetch) {
 	files := f.Files
 	if !f.IsScrub() { // that must find whatever a search would meet
-		files = slices.DeleteFunc(slices.Clone(files), r.disk.fetchPlaced)
+		files = slices.DeleteFunc(slices.Clone(files), func(file *state.Fetch) bool { return file.Try(r.disk.store.ReadPlaced) })
 	}
 	if err := r.disk.search(files); err != nil {
 		r.stop(fmt.Errorf("cannot read the store in %s: %w", r.cfg.Dir, err))
 		return
 	}
 	r.inputs.postUrgent(func(now clock.Instant) { r.node.Fetched(now, f) })
-}
-
-// fetchPlaced reports whether it has found a file's contents without a search.
-func (d *disk) fetchPlaced(file *state.Fetch) bool {
-	contents := make([]byte, file.Size())
-	if d.store.ReadPlaced(file.Key(), contents) {
-		file.SetFound(contents)
-	}
-	return file.IsSound()
 }
 
 func (d *disk) search(files []*state.Fetch) error {

@@ -257,14 +257,6 @@ func (f *follower) overwrite(m *entryMaker, sets []fileSet) (changes int, making
 	return changes, making
 }
 
-func (f *follower) readPlaced(file *state.Fetch) bool {
-	contents := make([]byte, file.Size())
-	if f.store.ReadPlaced(file.Key(), contents) {
-		file.SetFound(contents)
-	}
-	return file.IsSound()
-}
-
 func clockTime(clock int32) time.Duration {
 	var now unix.Timespec
 	_ = unix.ClockGettime(clock, &now) // which fails only for a wrong argument
@@ -323,7 +315,7 @@ func BenchmarkFollower(b *testing.B) {
 				set := sets[len(sets)-1]
 				if path := set.path(m.draw(set.count**followedScale, 0.5)); f.state.Contents.IsSpilled(path) {
 					found++
-					if file := f.state.Contents.Fetch(path); !f.readPlaced(file) {
+					if file := f.state.Contents.Fetch(path); !file.Try(f.store.ReadPlaced) {
 						keys = append(keys, file.Key())
 					}
 				}

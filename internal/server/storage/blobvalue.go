@@ -16,6 +16,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/sstable/colblk"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallowmere/bastion/internal/pagecache"
 )
 
 // A lendingFS knows which blob files Pebble has open.
@@ -65,6 +67,14 @@ func (b *lentBlob) readAt(p []byte, offset int64) bool {
 	}
 	_, err := b.ReadAt(p, offset)
 	return err == nil
+}
+
+func (b *lentBlob) readIfCached(p []byte, offset int64) bool {
+	if !b.use.TryRLock() { // Close may be waiting for a read that is stuck
+		return false
+	}
+	defer b.use.RUnlock()
+	return !b.isClosed && pagecache.ReadIfCached(b.Fd(), p, offset)
 }
 
 func (b *lentBlob) blockAt(id blob.BlockID) (at block.Handle, ok bool) {

@@ -66,6 +66,7 @@ type Options struct {
 	// then wait for that work. Turn it on only in tests. journal/storage.md says why that work is done beside the log.
 	InlineMaintenance bool
 
+	isRealDisk   bool   // FS was the operating system's own, so its descriptors may be read directly
 	readOnly     bool   // for a Salvage
 	mayBeDamaged bool   // see OpenDamagedSalvage
 	mends        bool   // see mend.go
@@ -112,6 +113,7 @@ var errUnformatted = errors.New("data directory is empty: format it first")
 func OpenDir(path string, id Identity, opts Options) (*Dir, error) {
 	opts = opts.withDefaults()
 	isReal := opts.FS == vfs.Default
+	opts.isRealDisk = isReal
 	opts.fullDisk = &fullDisk{}
 	opts.FS = withGradualRemoval(opts.FS, opts.fullDisk)
 	d := &Dir{root: folder{retryingFS{opts.FS, opts.fullDisk, always}, path}, id: id}

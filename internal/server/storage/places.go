@@ -172,25 +172,37 @@ func (s *placeShard) resize(inUse fileSet) {
 // checksum. If it reports that it has filled a slice of that size, the caller must hold that to the checksum: the bytes may
 // be damaged, or of a key with the same hash, or of a record that has gone. If they fail, or it has none, Get is the judge.
 func (s *Store) ReadPlaced(key string, into []byte) bool {
+	return s.readPlaced(key, into, (*lentBlob).readAt)
+}
+
+// ReadCached is ReadPlaced for a caller who must not wait for the disk. It reads only what the kernel has in memory.
+func (s *Store) ReadCached(key string, into []byte) bool {
+	return s.opts.isRealDisk && s.readPlaced(key, into, (*lentBlob).readIfCached)
+}
+
+// ReadPlaced is that of the Store, as of the View.
+func (v *View) ReadPlaced(key string, into []byte) bool {
+	return v.db.latch.err() == nil && v.db.readPlaced(key, into, v.horizon, (*lentBlob).readAt)
+}
+
+// A blobRead reports whether it has filled a slice.
+type blobRead func(b *lentBlob, into []byte, offset int64) bool
+
+func (s *Store) readPlaced(key string, into []byte, read blobRead) bool {
 	db, err := s.beginGet()
 	if err != nil {
 		return false
 	}
 	defer db.gets.Done()
-	return db.readPlaced(key, into, noHorizon)
+	return db.readPlaced(key, into, noHorizon, read)
 }
 
-// ReadPlaced is that of the Store, as of the View.
-func (v *View) ReadPlaced(key string, into []byte) bool {
-	return v.db.latch.err() == nil && v.db.readPlaced(key, into, v.horizon)
-}
-
-func (db *database) readPlaced(key string, into []byte, within placeHorizon) bool {
+func (db *database) readPlaced(key string, into []byte, within placeHorizon, read blobRead) bool {
 	if len(into) < minBlobValue {
 		return false
 	}
 	db.placer.want()
 	p := db.places.find(key, within)
 	b, isOpen := db.lentBlobs.Load(uint64(p.file))
-	return isOpen && b.(*lentBlob).readAt(into, int64(p.offset))
+	return isOpen && read(b.(*lentBlob), into, int64(p.offset))
 }
