@@ -60,7 +60,7 @@ timed-test:
 # Outside the cores, timing can hide a known bug or upset the steps that lead to it. So those tests only report.
 known-bug-test:
 	@status=0; for module in . lab; do \
-		(cd $$module && $(GO_TEST) -run '$(KNOWN_BUGS)' $$(grep -rl --include='*_test.go' '^func TestKnownIssue' . | grep -vE '^./(lab|internal/core)/' | xargs dirname | sort -u)) || status=1; \
+		(cd $$module && grep -rl --include='*_test.go' '^func TestKnownIssue' . | grep -vE '^./(lab|internal/core)/' | xargs -r dirname | sort -u | xargs -r $(GO_TEST) -run '$(KNOWN_BUGS)') || status=1; \
 	done; \
 	if [ $$status != 0 ]; then echo "A known bug did not show as KNOWN_ISSUES.md says. That fails nothing: see above whether it has been fixed."; fi
 
