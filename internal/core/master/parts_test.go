@@ -175,17 +175,28 @@ func TestInterestsPassABacklogOfChanges(t *testing.T) {
 	}
 }
 
-func TestOnlyALargeCellKeepsAChangeWaitingForAnEntry(t *testing.T) {
-	for sessions, wantWait := range map[uint64]time.Duration{largeFromSessions / 4: 0, largeFromSessions: maxGap} {
-		f := newFixture(sessions)
-		b := newBatcher(f.epoch, f.state)
-		b.addWait(longWait{name: "/f"})
-		if wait := b.proposeAt().Sub(b.proposedAt); wait != maxGap {
-			t.Errorf("among %d sessions, an entry with no change waits for %v", sessions, wait)
-		}
+func TestAChangeWaitsForAnEntryOnlyWhileTheLogIsBusy(t *testing.T) {
+	f := newFixture(largeFromSessions)
+	b := newBatcher(f.epoch, f.state)
+	for inFlight := range maxProposed + 1 {
 		b.add([]*change{{command: &pb.Command{UnblockLocks: true}}})
-		if wait := b.proposeAt().Sub(b.proposedAt); wait != wantWait {
-			t.Errorf("among %d sessions, a change waits for %v", sessions, wait)
+		b.propose(1, func([]byte) bool { return true })
+		if want := min(inFlight+1, maxProposed); len(b.proposed) != want {
+			t.Fatalf("behind %d entries, a change leaves %d in flight", inFlight, len(b.proposed))
+		}
+	}
+	b.applied()
+	if at := b.proposeAt(); at > 1 {
+		t.Errorf("the log has room, and a change waits until %v", at)
+	}
+}
+
+func TestWorkGathersOnlyAsTheLoadGrows(t *testing.T) {
+	set := workerSet{runner: struct{ Runner }{}}
+	for load, want := range map[int64]time.Duration{0: 0, defaultLightLoad: 0, defaultLightLoad * 3 / 2: maxGap / 2, defaultLightLoad * 9: maxGap} {
+		set.load.Store(load)
+		if gap := set.tick(); gap != want {
+			t.Errorf("under a load of %d the gap is %v, not %v", load, gap, want)
 		}
 	}
 }

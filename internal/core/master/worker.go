@@ -144,7 +144,7 @@ func (w *worker) deliver(a arrival) (isTaken bool) {
 // claimWaking reports whether its thread may be woken now, and if so lets nobody else for a while. Any goroutine may call it.
 func (w *worker) claimWaking(now clock.Instant) bool {
 	at := w.wakeAt.Load()
-	return int64(now) >= at && w.wakeAt.CompareAndSwap(at, int64(now.Add(wakeGap)))
+	return int64(now) >= at && w.wakeAt.CompareAndSwap(at, int64(w.set.afterGap(now)))
 }
 
 func (w *worker) hasMail() bool { return w.inbox.hasAny.Load() }

@@ -21,14 +21,16 @@ import (
 	"math"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/master/shard"
 )
 
 const (
-	// wakeGap is how long batches gather for a thread that has finished. That saves wakings, and their cache misses overlap.
-	wakeGap = maxGap / 2
+	// These bound how long work gathers: see workerSet.gap. A thread takes about minWakeGap to wake and sleep again.
+	minWakeGap = 100 * time.Microsecond
+	maxGap     = time.Millisecond
 	// maxOwnSteps bounds those that the coordinator takes for a shard before it attends to the log.
 	maxOwnSteps = 32
 
@@ -71,6 +73,9 @@ type workerSet struct {
 	sentBefore   atomic.Int64 // see Sent
 	roomForReads atomic.Bool
 	isRunning    atomic.Bool
+	// gap is how long batches gather for a thread that has finished, and changes for an entry, whose install stops the shards.
+	// That saves wakings, and cache misses overlap. It is zero under a light load, and reaches maxGap at twice that.
+	gap atomic.Int64
 
 	load      atomic.Int64 // since the last Tick
 	lastLoad  int          // in the tick before
@@ -99,8 +104,21 @@ func (set *workerSet) configure(cfg Shards) {
 	}
 }
 
-// tick begins the next period in which work is counted.
-func (set *workerSet) tick() { set.lastLoad = int(set.load.Swap(0)) }
+// tick begins the next period in which work is counted, and returns the gap for it.
+func (set *workerSet) tick() (gap time.Duration) {
+	set.lastLoad = int(set.load.Swap(0))
+	if set.runner != nil {
+		excess := min(max(set.lastLoad-defaultLightLoad, 0), defaultLightLoad)
+		gap = maxGap * time.Duration(excess) / defaultLightLoad
+	}
+	set.gap.Store(int64(gap))
+	return gap
+}
+
+// afterGap returns when threads that were woken at a given time may be woken again.
+func (set *workerSet) afterGap(t clock.Instant) clock.Instant {
+	return t.Add(max(time.Duration(set.gap.Load()), minWakeGap))
+}
 
 // stop returns once the shards stand still. They keep the work that is left.
 func (set *workerSet) stop() {
@@ -163,20 +181,28 @@ func (m *Master) StartShards() {
 		set.startedAt = m.now
 	}
 	set.now.Store(int64(m.now))
-	set.isRunning.Store(true)
+	wasStopped := !set.isRunning.Swap(true)
 	set.ranAside = true
 	set.runner.Start(busy, set.stepAside)
+	if wasStopped { // a batch that has come since busy was listed may have had its waking ignored
+		for _, w := range set.all {
+			if w.hasMail() && !slices.Contains(busy, w.number) {
+				set.runner.Wake(w.number)
+			}
+		}
+	}
 }
 
 // collectAt returns when Collect should next be called, unless something happens first.
 func (m *Master) collectAt() clock.Instant {
 	set, at := &m.workers, clock.Never
 	if m.referred.isUrgent || !set.isRunning.Load() && slices.ContainsFunc(set.all, (*worker).hasLeftovers) {
-		at = set.startedAt.Add(wakeGap)
+		at = set.afterGap(set.startedAt)
 	}
 	for _, w := range set.all {
-		if w.hasMail() {
-			at = min(at, clock.Instant(w.wakeAt.Load()))
+		wakeAt := clock.Instant(w.wakeAt.Load())
+		if isWoken := set.isRunning.Load() && wakeAt <= m.now; w.hasMail() && !isWoken {
+			at = min(at, wakeAt)
 		}
 	}
 	return at
@@ -191,7 +217,7 @@ func (m *Master) Collect(now clock.Instant) (more bool) {
 		return m.runShards(maxOwnSteps)
 	}
 	m.takeResults()
-	if m.referred.isUrgent && now >= m.workers.startedAt.Add(wakeGap) {
+	if m.referred.isUrgent && now >= m.workers.afterGap(m.workers.startedAt) {
 		m.StopShards()
 		m.serveReferred()
 	}
@@ -270,7 +296,7 @@ func (m *Master) resume(reads []shard.Read) {
 // emptied returns a slice with no elements, which keeps its room but nothing that it pointed to.
 func emptied[T any](s []T) []T { return slices.Delete(s, 0, len(s)) }
 
-// largeFromSessions is from when a master has no time to write to sockets itself, or to give each change an entry.
+// largeFromSessions is from when a master has no time to write to sockets itself.
 const largeFromSessions = 50_000
 
 // IsLarge reports whether the master has so many sessions or so much load that work is worth passing to other threads, and has such threads.

@@ -32,7 +32,7 @@ func (n *Node) applyCommitted() {
 		n.master.NoteCommitted(n.committedAt)
 	}
 	if slices.ContainsFunc(rd.Committed, changesState) && n.serving(n.now) {
-		n.pollBeforeApplying(n.now)
+		n.pollForEntries(n.now) // first, so that the followers apply the entries while the master does
 	}
 	for i, e := range rd.Committed {
 		if n.halted == nil {

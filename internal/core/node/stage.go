@@ -60,7 +60,6 @@ type office struct {
 	isAnnounced bool   // to the proxies
 	wasRefused  bool   // the log had no room for its last entry
 
-	entryGap     time.Duration // see master.EntryGap
 	hasLightLoad bool
 
 	answers *master.Answers

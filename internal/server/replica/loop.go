@@ -26,6 +26,8 @@ const (
 	// A large master that will wake within maxGathering anyway lets batches gather until then.
 	// That saves a waking for each, and their cache misses overlap.
 	maxGathering = time.Millisecond
+	// retryAfter is the pause between passes that leave the node's deadline unmet.
+	retryAfter = time.Millisecond
 )
 
 func (r *Replica) loop() {
@@ -130,14 +132,20 @@ type alarm struct {
 
 func newAlarm() alarm { return alarm{timer: time.NewTimer(tick), at: clock.Never} }
 
+// set rings at once for a deadline that has passed. If the last pass had the same one, it cannot be met yet, as while the log refuses entries.
 func (a *alarm) set(now, at clock.Instant) {
-	if at != a.at && now < at && at < now.Add(tick) {
-		a.at = at
+	switch {
+	case at >= now.Add(tick):
+		at = clock.Never
+		if a.at != at {
+			a.timer.Stop()
+		}
+	case at <= now && at == a.at:
+		a.timer.Reset(retryAfter)
+	default:
 		a.timer.Reset(at.Sub(now))
-	} else if at > a.at { // most polls are answered before theirs
-		a.at = clock.Never
-		a.timer.Stop()
 	}
+	a.at = at
 }
 
 // flushOutbox encodes and writes in the caller's goroutine, or aside in another.
