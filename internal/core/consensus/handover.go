@@ -133,6 +133,8 @@ func (n *Node) stepDown(now clock.Instant, successor *progress, d departure) {
 		n.follower.stalledUntil = now.Add(sickFor) // before raft steps down, which sets the election timer
 	}
 	n.drain(now)
+	n.leader.endHolds()
+	n.leader.sendDue(now)
 	for _, f := range n.leader.tracker.sorted() {
 		msg := n.self.message(pb.PeerMessage_RESIGN, f.peer(), n.self.term)
 		if f == successor {

@@ -20,6 +20,7 @@ type leader struct {
 	last        uint64 // the index of the newest entry proposed
 	changed     uint64 // the index of the newest that may change the membership
 	tracker     progressTracker
+	ownDisk     ackTimer
 	lease       lease
 	polls       pollCount
 	named       []*progress // by the last early poll
@@ -54,6 +55,7 @@ func (ld *leader) propose(now clock.Instant, tag byte, data []byte) bool {
 
 func (ld *leader) proposed(now clock.Instant) {
 	ld.last++
+	ld.ownDisk.noteSent(now, ld.last)
 	ld.lease.propose(now)
 }
 

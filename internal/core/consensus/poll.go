@@ -57,6 +57,7 @@ func (n *Node) Poll(now clock.Instant, everyone bool) (requests []*pb.PeerMessag
 		return nil
 	}
 	if everyone {
+		ld.endHolds()
 		return ld.poll(now, ld.tracker.quickestToAnswer())
 	}
 	return ld.poll(now, ld.tracker.quickestQuorum())

@@ -160,7 +160,7 @@ func (c *ConsensusStage) Step(now clock.Instant) (needsProcess bool) {
 
 // ConsensusDeadline returns when Step is next needed, if that may be before the next tick.
 func (c *ConsensusStage) ConsensusDeadline() clock.Instant {
-	return min(c.consensus.Deadline(), c.polls.deadline())
+	return min(c.consensus.Deadline(), c.consensus.SendAt(), c.polls.deadline())
 }
 
 // servingTerm returns the term in which consensus allows a master, or zero.
