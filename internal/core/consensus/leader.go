@@ -21,6 +21,7 @@ type leader struct {
 	changed     uint64 // the index of the newest that may change the membership
 	tracker     progressTracker
 	ownDisk     ackTimer
+	density     density
 	lease       lease
 	polls       pollCount
 	named       []*progress // by the last early poll
@@ -55,6 +56,7 @@ func (ld *leader) propose(now clock.Instant, tag byte, data []byte) bool {
 
 func (ld *leader) proposed(now clock.Instant) {
 	ld.last++
+	ld.density.noteEntry(now)
 	ld.ownDisk.noteSent(now, ld.last)
 	ld.lease.propose(now)
 }

@@ -19,9 +19,26 @@ const (
 	spareGap = 3 * time.Millisecond
 	// Entries of maxHeldBytes are worth a sync of their own.
 	maxHeldBytes = 128 << 10
+	// Nothing is held back until so many more entries have come within spareGap of the last than have not. A quiet cell has nothing to save.
+	denseEntries = 32
 	// A replica is as quick as another if it usually takes no more than sameSpeed longer.
 	sameSpeed = 250 * time.Microsecond
 )
+
+// A density says whether entries have lately followed one another closely.
+type density struct {
+	lastAt clock.Instant
+	score  int
+}
+
+func (d *density) noteEntry(now clock.Instant) {
+	if now.Sub(d.lastAt) < spareGap {
+		d.score = min(d.score+1, 2*denseEntries)
+	} else {
+		d.score = max(d.score-1, 0)
+	}
+	d.lastAt = now
+}
 
 // An ackTimer measures how long a replica takes to have entries on its disk. It times one append at a time.
 type ackTimer struct {
@@ -90,7 +107,7 @@ func (ld *leader) send(now clock.Instant, msg *pb.PeerMessage) {
 }
 
 func (ld *leader) mayHold(now clock.Instant, f *progress) bool {
-	return now < f.holdUntil && bytesOf(f.held) < maxHeldBytes && ld.isSpare(now, f)
+	return ld.density.score >= denseEntries && now < f.holdUntil && bytesOf(f.held) < maxHeldBytes && ld.isSpare(now, f)
 }
 
 // endHolds lets nothing that is held back wait any longer.

@@ -308,6 +308,41 @@ func TestRevalidationSeesAChangeThatBeganWhileShardsRan(t *testing.T) {
 	}
 }
 
+// A slowStarter ignores wakings until its Start has returned, and has something happen just before that.
+type slowStarter struct {
+	lazyRunner
+	meanwhile  func()
+	isStarting bool
+}
+
+func (r *slowStarter) Start(shards []int, step func(int) bool) {
+	r.isStarting = true
+	r.meanwhile()
+	r.isStarting = false
+	r.lazyRunner.Start(shards, step)
+}
+
+func (r *slowStarter) Wake(shard int) {
+	if !r.isStarting {
+		r.lazyRunner.Wake(shard)
+	}
+}
+
+func TestBatchThatComesAsTheShardsStartWakesItsShard(t *testing.T) {
+	runner := &slowStarter{meanwhile: func() {}}
+	r := newRig(t, version.Floor)
+	r.shards = master.Shards{Count: 2, LightLoad: master.NeverLight, Runner: runner}
+	r.takeOver()
+	sess := r.sessions("p", 1)[0]
+	r.introduce(sess)
+	r.now = r.now.Add(tick)
+	runner.meanwhile = func() { r.keepAlive(sess) }
+	r.master.StartShards()
+	if len(runner.shards) == 0 {
+		t.Error("no shard was woken")
+	}
+}
+
 func TestLightLoadNeedsNoThreadAndHeavyLoadDoes(t *testing.T) {
 	r := newRig(t, version.Floor)
 	r.shards = master.Shards{Count: 2, LightLoad: 100, Runner: &r.runner}

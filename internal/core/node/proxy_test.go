@@ -74,3 +74,19 @@ func TestAFollowerThatIsCutOffTunnelsThroughAnother(t *testing.T) {
 		t.Error("it still believes in a master that nobody has lately heard")
 	}
 }
+
+func TestConsensusDoesNotWaitWhileAMastersLinksChange(t *testing.T) {
+	c := newCell(t)
+	m := c.awaitMaster()
+	for _, change := range []func(){
+		func() { m.node.LinkUp(c.now, link+1) },
+		func() { m.node.MarkStandalone(link + 1) },
+		func() { m.node.LinkDown(link + 1) },
+	} {
+		wasUnlocked := false
+		m.whileUnlocked = func() { wasUnlocked = true }
+		if change(); !wasUnlocked {
+			t.Error("the shards were stopped under the lock")
+		}
+	}
+}

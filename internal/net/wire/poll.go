@@ -7,20 +7,24 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
 )
 
 const (
-	// With up to fewPeers, a client is read as soon as it has spoken. With more, clients are read once in a turn, which
-	// lasts turnPerPeer for each, up to maxTurn. With under manyConns it is shorter in proportion.
-	fewPeers    = 8
-	turnPerPeer = time.Second / 16_000
-	maxTurn     = 40 * turnPerPeer
-	manyConns   = 5000
+	// A client is read as soon as it has spoken, unless its Poller has more than fewPeers, and has sent on more than its share of
+	// batches, by burstBatches. Clients are then read once in a turn, which lasts turnPerPeer for each, up to maxTurn.
+	// With under manyConns it is shorter in proportion.
+	burstBatches = 16
+	fewPeers     = 8
+	turnPerPeer  = time.Second / 16_000
+	maxTurn      = 40 * turnPerPeer
+	manyConns    = 5000
 
 	perGoroutine = 32 // of the connections in a turn, so many are worth another goroutine
 )
 
-// TurnLength returns the least time that a Poller's turn takes, if so many of the connections are ready in it.
+// TurnLength returns the least time that a Poller's turn takes, if so many of the connections are ready in it, and it is over its share.
 func TurnLength(conns, ready, peers int) time.Duration {
 	if ready > perGoroutine {
 		return 0 // that is batch enough
@@ -28,15 +32,37 @@ func TurnLength(conns, ready, peers int) time.Duration {
 	if peers <= fewPeers {
 		return 0
 	}
-	longest := min(time.Duration(peers)*turnPerPeer, maxTurn)
-	return longest * time.Duration(min(conns, manyConns)) / manyConns
+	return longestTurn(peers) * time.Duration(min(conns, manyConns)) / manyConns
+}
+
+func longestTurn(peers int) time.Duration { return min(time.Duration(peers)*turnPerPeer, maxTurn) }
+
+// A batchShare is a Poller's share of the batches that one server can cheaply read: one in each longest turn.
+type batchShare struct {
+	peers  atomic.Int64
+	paidAt atomic.Int64 // when the batches so far will have been earned
+}
+
+// noteBatch is for one goroutine at a time.
+func (s *batchShare) noteBatch(now clock.Instant) {
+	cost := longestTurn(int(s.peers.Load()))
+	paidAt := max(clock.Instant(s.paidAt.Load()), now).Add(cost)
+	s.paidAt.Store(int64(min(paidAt, now.Add(2*burstBatches*cost))))
+}
+
+func (s *batchShare) turnLength(now clock.Instant, conns, ready int) time.Duration {
+	peers := int(s.peers.Load())
+	if debt := clock.Instant(s.paidAt.Load()).Sub(now); debt <= burstBatches*longestTurn(peers) {
+		return 0
+	}
+	return TurnLength(conns, ready, peers)
 }
 
 // A Poller reads thousands of connections from one goroutine.
 //
 // A goroutine for each costs a thread's waking for every frame, which is
 // several times the cost of the frame. The Poller instead visits all that are
-// ready, and calls afterBatch once for all of them. In a large cell it then sleeps,
+// ready, and calls afterBatch once for all of them. In a large and busy cell it then sleeps,
 // so that what it sends on comes in batches. It shares out a burst,
 // and leaves a client that has much to say to its own goroutine.
 //
@@ -47,19 +73,20 @@ type Poller struct {
 	afterBatch func()
 	loop       *loop // nil if the system has none
 	shared     *atomic.Bool
+	share      *batchShare
 }
 
 // NewPoller starts a Poller, which calls afterBatch after each batch of frames, and its Workers.
 // Their background job may be nil, if it is never offered.
 func NewPoller(afterBatch, background func()) (*Poller, error) {
-	shared := new(atomic.Bool)
+	shared, share := new(atomic.Bool), new(batchShare)
 	workers := newWorkers(max(runtime.GOMAXPROCS(0)-1, 1), background) // one for each thread but the loop's
-	l, err := newLoop(afterBatch, shared, workers)
+	l, err := newLoop(afterBatch, shared, share, workers)
 	if err != nil {
 		workers.close()
 		return nil, fmt.Errorf("cannot poll connections: %w", err)
 	}
-	return &Poller{workers, afterBatch, l, shared}, nil
+	return &Poller{workers, afterBatch, l, shared, share}, nil
 }
 
 // SetShared says whether busy principals are to be held back. If so, the clients of each that
@@ -67,10 +94,14 @@ func NewPoller(afterBatch, background func()) (*Poller, error) {
 func (p *Poller) SetShared(shared bool) { p.shared.Store(shared) }
 
 // SetPeers says how many Pollers in all, this one included, send on to one server. Each turn costs that a system call, so many take longer turns.
-func (p *Poller) SetPeers(n int) {
-	if p.loop != nil {
-		p.loop.setPeers(n)
-	}
+func (p *Poller) SetPeers(n int) { p.share.peers.Store(int64(n)) }
+
+// NoteBatch says that a batch is being sent on to that server. It is for one goroutine at a time.
+func (p *Poller) NoteBatch(now clock.Instant) { p.share.noteBatch(now) }
+
+// TurnLength returns the least time that a turn would now take, if so many of the connections were ready in it.
+func (p *Poller) TurnLength(now clock.Instant, conns, ready int) time.Duration {
+	return p.share.turnLength(now, conns, ready)
 }
 
 // Close stops the Poller, once every connection has ended.

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/net/fair"
 	"github.com/tallowmere/bastion/internal/prefetch"
 )
@@ -46,7 +47,7 @@ type loop struct {
 	// While shared is set, each principal is also held to this.
 	duty   *fair.DutyCycle
 	shared *atomic.Bool
-	peers  atomic.Int64
+	share  *batchShare
 
 	mu    sync.Mutex
 	byFD  []*polled // nil where the descriptor is not one of ours
@@ -54,7 +55,7 @@ type loop struct {
 	links []*polled // between servers: these never wait behind a crowd of clients
 }
 
-func newLoop(afterBatch func(), shared *atomic.Bool, workers *Workers) (*loop, error) {
+func newLoop(afterBatch func(), shared *atomic.Bool, share *batchShare, workers *Workers) (*loop, error) {
 	set, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, err
@@ -66,7 +67,7 @@ func newLoop(afterBatch func(), shared *atomic.Bool, workers *Workers) (*loop, e
 	if err != nil {
 		return nil, errors.Join(err, unix.Close(set))
 	}
-	l := &loop{set: set, wakeup: os.NewFile(uintptr(wakeup), "epoll"), afterBatch: afterBatch, workers: workers, stopped: make(chan struct{})}
+	l := &loop{set: set, wakeup: os.NewFile(uintptr(wakeup), "epoll"), afterBatch: afterBatch, share: share, workers: workers, stopped: make(chan struct{})}
 	l.scheduler = fair.NewCPUScheduler(max(2, runtime.GOMAXPROCS(0)/2))
 	l.duty, l.shared = fair.NewDutyCycle(restFactor), shared
 	go l.run()
@@ -97,7 +98,7 @@ func (l *loop) run() {
 		var conns int
 		ready, conns = l.find(ready[:0], events[:n])
 		l.visit(ready)
-		l.finishTurn(began.Add(TurnLength(conns, len(ready), int(l.peers.Load()))))
+		l.finishTurn(began.Add(l.share.turnLength(clock.Now(), conns, len(ready))))
 		wait = lingerTime(conns, runtime.GOMAXPROCS(0))
 	}
 }
@@ -127,8 +128,6 @@ func (l *loop) find(ready []*polled, events []unix.EpollEvent) ([]*polled, int) 
 	}
 	return ready, l.count
 }
-
-func (l *loop) setPeers(n int) { l.peers.Store(int64(n)) }
 
 // lingerTime returns how long to wait for a frame in the kernel, before waiting in Go's poller. To wake from that takes several more system calls.
 func lingerTime(conns, threads int) time.Duration {

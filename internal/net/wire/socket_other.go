@@ -31,9 +31,8 @@ func (*socket) drain() error        { return nil }
 func (*socket) failIfStuckFor(time.Duration) {}
 func (*socket) roundTrip() time.Duration     { return 0 }
 
-func newLoop(func(), *atomic.Bool, *Workers) (*loop, error) { return nil, nil }
-func (*loop) setPeers(int)                                  {}
-func (*loop) close()                                        {}
+func newLoop(func(), *atomic.Bool, *batchShare, *Workers) (*loop, error) { return nil, nil }
+func (*loop) close()                                                     {}
 
 func (*loop) adopt(*Conn, time.Duration, func([]byte) error, func(error)) {}
 

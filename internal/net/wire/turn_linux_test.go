@@ -3,6 +3,8 @@ package wire
 import (
 	"testing"
 	"time"
+
+	"github.com/tallowmere/bastion/internal/clock"
 )
 
 func TestTurnsAreLongOnlyInALargeCell(t *testing.T) {
@@ -19,6 +21,31 @@ func TestTurnsAreLongOnlyInALargeCell(t *testing.T) {
 	}
 	if turn := TurnLength(12_500, maxReady, 80); turn >= minSleep {
 		t.Errorf("a proxy that is behind sleeps for up to %v", turn)
+	}
+}
+
+func TestTurnsAreTakenOnlyOverAShareOfBatches(t *testing.T) {
+	const proxies = 20
+	share := &batchShare{}
+	share.peers.Store(proxies)
+	var now clock.Instant
+	sendFor := func(d, pause time.Duration) (batches, turns int) {
+		for end := now.Add(d); now < end; batches++ {
+			share.noteBatch(now)
+			turn := share.turnLength(now, manyConns, 1)
+			if turn > 0 {
+				turns++
+			}
+			now = now.Add(max(turn, pause))
+		}
+		return batches, turns
+	}
+	fair := int(time.Second / longestTurn(proxies))
+	if batches, _ := sendFor(time.Second, time.Microsecond); batches > fair+2*burstBatches {
+		t.Errorf("a busy proxy sent %d batches in a second, where its share is %d", batches, fair)
+	}
+	if _, turns := sendFor(time.Second, 2*longestTurn(proxies)); turns > burstBatches {
+		t.Errorf("at half of its share it took %d turns", turns)
 	}
 }
 

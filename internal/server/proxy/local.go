@@ -8,7 +8,6 @@ import (
 	"github.com/tallowmere/bastion/internal/budget"
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/relay"
-	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -61,7 +60,7 @@ func (l Locals) SendFrom(client relay.Handle, f *pb.ClientFrame) {
 
 // TurnLength returns how long the proxy would now let frames gather, if these clients had sockets and so many had just spoken.
 func (l Locals) TurnLength(spoke int) time.Duration {
-	return wire.TurnLength(len(l.p.locals), spoke, l.p.relay.Proxies())
+	return l.p.poller.TurnLength(l.now, len(l.p.locals), spoke)
 }
 
 // Disconnect removes a client.

@@ -15,6 +15,7 @@ var raceLarge = flag.Bool("large.race", false, "run a cell that acts as a large 
 var asIfCrowded = []overlay.Patch{
 	{File: "internal/core/master/workers.go", Old: "largeFromSessions = 50_000", New: "largeFromSessions = 50"},
 	{File: "internal/core/master/workers.go", Old: "set.lastLoad-defaultLightLoad", New: "set.lastLoad*200"},
+	{File: "internal/net/wire/poll.go", Old: "debt <= burstBatches*longestTurn(peers)", New: "debt <= 0"},
 	{File: "internal/net/wire/poll.go", Old: "peers <= fewPeers", New: "peers <= fewPeers/8"},
 	{File: "internal/net/wire/poll.go", Old: "min(conns, manyConns)", New: "min(1000*conns, manyConns)"},
 }
@@ -22,7 +23,7 @@ var asIfCrowded = []overlay.Patch{
 var crowdedLandmarks = []landmark{
 	{"a thread ran one of several shards", "internal/server/workers/workers.go", "signal(p.finished)", "p.unfinished.Load() != 0"},
 	{"a change waited for the gap", "internal/core/master/batcher.go", "return b.proposedAt.Add(b.gap)", "len(b.unproposed[0].changes) > 0"},
-	{"a proxy read by turns", "internal/net/wire/poll.go", "longest := min(", "true"},
+	{"a proxy read by turns", "internal/net/wire/poll.go", "return longestTurn(peers) *", "true"},
 }
 
 // Its leases are long and its load is light, since the detector makes the servers ten times as slow.
