@@ -11,3 +11,6 @@ func FitsByDefault(weight state.Weight, limit state.Footprint) bool {
 
 // AdmittedChanges returns how many of clients' changes are admitted and not yet finished.
 func (m *Master) AdmittedChanges() int { return m.admission.changes.Len() }
+
+// IsExpiring reports whether the master has begun to expire a session.
+func (m *Master) IsExpiring(token uint64) bool { return m.sessions.Of(m.state.Session(token)).Expiring }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -69,6 +70,17 @@ func (m *Master) noteHeldContacts() {
 			}
 		}
 	}
+}
+
+// keepAlivesHeldSince returns when the oldest that wait for a roster came, or else the present. They came in time for their sessions (L5).
+func (m *Master) keepAlivesHeldSince() clock.Instant {
+	since := m.now
+	for _, h := range m.held {
+		if !h.IsBulk() {
+			since = min(since, h.at)
+		}
+	}
+	return since
 }
 
 // keepRoster declares the roster when that is due, in a cell that is large enough to gain by one.

@@ -86,6 +86,20 @@ func TestNewProxysClientIsRenewedWithoutItsCacheWhileTheLogIsStalled(t *testing.
 	}
 }
 
+func TestKeepAliveThatWaitsForARosterKeepsItsSessionThroughALongPause(t *testing.T) {
+	c := newPopularCell(t)
+	const other = master.LinkID(9)
+	token := pb.Token(c.clients[0].session.Secret(), administrator)
+	c.master.LinkUp(c.now, other)
+	keepAlive := &pb.KeepAlives{Sessions: []uint64{token}, Stamps: []int64{1}}
+	c.master.Receive(c.now, other, &pb.Uplink{Epoch: c.master.Epoch(), Tracker: 9, KeepAlives: keepAlive})
+	c.now = c.now.Add(2 * (pb.DefaultSessionLease + pb.DefaultGrace))
+	c.master.Tick(c.now)
+	if c.master.IsExpiring(token) {
+		t.Error("the session is expiring, though its KeepAlive came before the pause")
+	}
+}
+
 func TestHandoverRemembersAProxyWhoseKeepAliveWasHeld(t *testing.T) {
 	for _, answers := range []bool{true, false} {
 		c := newPopularCell(t)
