@@ -3,6 +3,7 @@ package node_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -125,4 +126,33 @@ func TestEmptyDiskCatchesUpThoughNoStoreWasEverSaved(t *testing.T) {
 		r.restart()
 	}
 	c.replicas[2].replaceDisk()
+}
+
+// Images of the other two from before the suspension need no learner's answer.
+func TestWordForAGrowthMustBeGivenAgainAfterASuspension(t *testing.T) {
+	c := newCell(t)
+	c.snapshots = true
+	master := c.awaitMaster()
+	c.runAndFlush(2 * time.Second)
+	c.addLearner(master, "d")
+	c.runAndFlush(2 * time.Second)
+	last := c.addLearner(master, "e")
+	last.paused = true
+	c.run(time.Second)
+	request := &pb.AdminRequest{Add: &pb.Address{Name: "e", Addr: "e:1"}, KnowsLearners: true, ImagesDestroyed: true}
+	request.WordGivenAt = master.administer(request).Index
+
+	c.replicas[slices.IndexFunc(c.replicas, func(r *replica) bool { return r != master })].paused = true
+	c.runAndFlush(time.Minute)
+	last.paused = false
+	c.runAndFlush(2 * time.Second)
+	if err := master.administer(request).Error; err.GetCode() != pb.Code_CONFLICT || !strings.Contains(err.Message, "--images-destroyed") {
+		t.Fatalf("the old word gets %v", err)
+	}
+	request.WordGivenAt = 0
+	request.WordGivenAt = master.administer(request).Index
+	c.runAndFlush(2 * time.Second)
+	if reply := master.administer(request); reply.Error != nil || reply.Learner {
+		t.Errorf("a new word gets %v", reply)
+	}
 }

@@ -3,6 +3,7 @@ package agent_test
 import (
 	"context"
 	"net"
+	"net/http"
 	"testing"
 	"time"
 
@@ -40,4 +41,10 @@ func TestAgentPassesNoCallToACellWhoseRestorationHasAnswered(t *testing.T) {
 	if _, err := p.Open(brief, &api.OpenRequest{}); err == nil {
 		t.Error("a caller has opened a session in the old cell")
 	}
+	request := expect.That(http.NewRequestWithContext(c.ctx, http.MethodGet, "http://"+a.Addr()+api.BastionOpenProcedure, nil)).OK(t)
+	request.Header.Set("Bastion-Cell", id)
+	request.Close = true
+	response := expect.That(http.DefaultClient.Do(request)).OK(t)
+	defer response.Body.Close()
+	expect.Equal(t, response.Header.Get("Bastion-Replaced"), id)
 }
