@@ -5,7 +5,7 @@ Found by an independent test of replicas and disks. A data directory in an overl
 **Cause.** The check went by the type that `statfs` reports, which is the overlay's.
 
 **Fix** (`storage/overlay_linux.go`). The mount's `upperdir` is checked instead. Inside a container that path leads nowhere, and the kernel gives neither the layer's device nor its type, only its size.
-There the directory is refused if any mounted ext4 without a journal is on a device of at least that size.
+There the directory is refused if any mounted ext4 without a journal is on a device of at least that size. A `volatile` overlay ignores syncs, and is refused too.
 
 **Test.** `TestPowerCutsAreNotRiskedInAnOverlayWithoutAJournal`, which `make power-test` runs.
 

@@ -99,16 +99,16 @@ func TestPowerCutsAreNotRiskedInAnOverlayWithoutAJournal(t *testing.T) {
 	c := planCell(t, setup{})
 	r := c.replicas[0]
 	for _, layer := range []struct {
-		journal    string
-		isHidden   bool // as it is from inside a container
-		exitStatus int
-	}{{"^has_journal", false, 2}, {"^has_journal", true, 2}, {"has_journal", false, 0}} {
+		journal, options string
+		isHidden         bool // as it is from inside a container
+		exitStatus       int
+	}{{"^has_journal", "", false, 2}, {"^has_journal", "", true, 2}, {"has_journal", ",volatile", false, 2}, {"has_journal", "", false, 0}} {
 		d, merged := newDisk(t, filepath.Join(t.TempDir(), "disk"), "-O", layer.journal), t.TempDir()
 		layers := filepath.Join(d.dir, "layers")
 		for _, name := range []string{"lower", "upper", "work"} {
 			must(t, os.MkdirAll(filepath.Join(layers, name), 0o700))
 		}
-		if err := unix.Mount("overlay", merged, "overlay", 0, fmt.Sprintf("lowerdir=%[1]s/lower,upperdir=%[1]s/upper,workdir=%[1]s/work", layers)); err != nil {
+		if err := unix.Mount("overlay", merged, "overlay", 0, fmt.Sprintf("lowerdir=%[1]s/lower,upperdir=%[1]s/upper,workdir=%[1]s/work", layers)+layer.options); err != nil {
 			t.Skip("this machine does not permit overlays:", err)
 		}
 		t.Cleanup(func() { must(t, unix.Unmount(merged, unix.MNT_DETACH)) })

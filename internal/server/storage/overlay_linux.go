@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// checkOverlay fails with ErrNoJournal if a path is in an overlay, such as a container's own file system, whose upper layer may be such.
+// checkOverlay fails if a path is in an overlay, such as a container's own file system, that may have no journal, or ignores syncs.
 func checkOverlay(path string) error {
 	var volume unix.Statfs_t
 	if unix.Statfs(path, &volume) != nil || volume.Type != unix.OVERLAYFS_SUPER_MAGIC {
@@ -20,7 +20,11 @@ func checkOverlay(path string) error {
 	if info, err := os.Stat(path); err == nil && !info.IsDir() {
 		path = filepath.Dir(path) // a file may report the device of one layer
 	}
-	if upper := upperLayer(path, volume); upper != "" {
+	options := mountOptions(path)
+	if _, isVolatile := options["volatile"]; isVolatile || options["fsync"] == "volatile" {
+		return fmt.Errorf("%s is in an overlay that is volatile, and so ignores syncs", path)
+	}
+	if upper := options["upperdir"]; isUpperLayer(upper, volume) {
 		if isExt4WithoutJournal(upper) {
 			return fmt.Errorf("%s is in an overlay that writes to %s, on %w", path, upper, ErrNoJournal)
 		}
@@ -33,26 +37,27 @@ func checkOverlay(path string) error {
 	return nil
 }
 
-// upperLayer returns the directory to which the overlay of another writes, or "" if this process cannot reach it.
-// Its name may mean another directory here. But an overlay reports the size of its upper layer's file system.
-func upperLayer(dir string, overlay unix.Statfs_t) string {
+// mountOptions returns those of a directory's file system, or none if they cannot be read.
+func mountOptions(dir string) map[string]string {
 	var stat unix.Stat_t
 	if unix.Stat(dir, &stat) != nil {
-		return ""
+		return nil
 	}
 	device := fmt.Sprintf("%d:%d", unix.Major(stat.Dev), unix.Minor(stat.Dev))
-	mounts, _ := procfs.GetMounts() // without them, it cannot be reached
+	mounts, _ := procfs.GetMounts()
 	for _, m := range mounts {
-		var volume unix.Statfs_t
-		upper := m.SuperOptions["upperdir"]
-		if m.MajorMinorVer != device || unix.Statfs(upper, &volume) != nil {
-			continue
-		}
-		if volume.Blocks == overlay.Blocks && volume.Files == overlay.Files && volume.Type != overlay.Type {
-			return upper
+		if m.MajorMinorVer == device {
+			return m.SuperOptions
 		}
 	}
-	return ""
+	return nil
+}
+
+// isUpperLayer reports whether a path means, for this process, the directory to which an overlay writes.
+// An overlay reports the size of that directory's file system.
+func isUpperLayer(path string, overlay unix.Statfs_t) bool {
+	var volume unix.Statfs_t
+	return unix.Statfs(path, &volume) == nil && volume.Blocks == overlay.Blocks && volume.Files == overlay.Files && volume.Type != overlay.Type
 }
 
 // deviceWithoutJournal returns the name of one that has a mounted ext4 without a journal, and at least so many bytes, or "".
