@@ -72,8 +72,7 @@ func (iv *invalidator) start(now clock.Instant, name string, expiredBy clock.Ins
 
 func (iv *invalidator) newInvalidation(now clock.Instant, message *pb.Invalidation, cachers []lease.Cacher) *invalidation {
 	inv := &invalidation{CacherList: lease.CacherList{Message: message, Cachers: cachers}, began: now}
-	iv.active = append(iv.active, inv)
-	iv.activeIDs = append(iv.activeIDs, message.Id)
+	iv.active = append(iv.active, activeInvalidation{invalidation: inv, id: message.Id})
 	return inv
 }
 

@@ -1,6 +1,7 @@
 package master
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -33,10 +34,9 @@ type invalidator struct {
 	stats    *Stats
 	shards   *workerSet
 
-	pending   pendingTable
-	active    []*invalidation // open, or ended since the last tick; oldest first
-	activeIDs []uint64        // theirs, to be searched without a visit to each
-	blocked   int             // changes that wait for an open invalidation
+	pending pendingTable
+	active  []activeInvalidation // open, or ended since the last tick; oldest first
+	blocked int                  // changes that wait for an open invalidation
 
 	// inheritedRevocations counts the pending writes that are revocations and came from earlier masters (F5).
 	// Any other revocation has that of its list beside it.
@@ -57,10 +57,10 @@ type invalidator struct {
 	churn   churnTable
 	ledger  *lease.Ledger
 
-	found         []*state.Session // kept only for its memory
-	acknowledging []*invalidation  // likewise
-	spares        spares[pendingWrite]
-	ready         ready // made so by the present call
+	found    []*state.Session // kept only for its memory
+	visiting []*invalidation  // likewise
+	spares   spares[pendingWrite]
+	ready    ready // made so by the present call
 }
 
 // A pendingWrite is a name with changes on their way. While it has any the name can be
@@ -83,6 +83,14 @@ type pendingWrite struct {
 // From the start of its invalidation until this is false, nobody is given leave to cache it.
 func (w *pendingWrite) blocksCaching() bool {
 	return w != nil && (w.changes > 0 || w.history.busy || w.inherited) // mutant:F5-blocksCaching
+}
+
+// An activeInvalidation has what it takes to find an invalidation, or to pass over it, without a visit.
+// When cachers are late thousands are open, and the shards stand still for each tick.
+type activeInvalidation struct {
+	*invalidation
+	id    uint64
+	dueAt clock.Instant // until then only an acknowledgement can change it
 }
 
 // A review is when to look again at a pendingWrite that has a history.
@@ -185,7 +193,7 @@ func (iv *invalidator) pendingWrite(name string) *pendingWrite {
 // acknowledged takes the ids of invalidations in which cachers have been settled.
 func (iv *invalidator) acknowledged(now clock.Instant, settled []uint64) *ready {
 	iv.ready.reset()
-	found := iv.acknowledging
+	found := iv.visiting
 	for _, id := range settled {
 		if inv := iv.findActive(id); inv != nil { // it may have ended while this news was on its way
 			found = append(found, inv)
@@ -195,39 +203,64 @@ func (iv *invalidator) acknowledged(now clock.Instant, settled []uint64) *ready 
 		prefetchInvalidations(prefetch.Next(found, i))
 		iv.advance(now, inv)
 	}
-	iv.acknowledging = emptied(found)
+	iv.visiting = emptied(found)
 	prefetchChanges(iv.ready.changes)
 	return &iv.ready
 }
 
-// findActive returns an invalidation that has been open since the last tick, or nil.
+// findActive returns an invalidation that has been open since the last tick, or nil. The next tick looks at it again.
 func (iv *invalidator) findActive(id uint64) *invalidation {
-	if i, ok := slices.BinarySearch(iv.activeIDs, id); ok {
-		return iv.active[i]
+	i, ok := slices.BinarySearchFunc(iv.active, id, func(a activeInvalidation, id uint64) int { return cmp.Compare(a.id, id) })
+	if !ok {
+		return nil
 	}
-	return nil
+	iv.active[i].dueAt = 0
+	return iv.active[i].invalidation
 }
 
 // tick stops waiting for the cachers whose leases have lapsed. The shards must be stopped.
 func (iv *invalidator) tick(now clock.Instant) *ready {
 	iv.ready.reset()
 	iv.wide.Tick(now)
-	open := 0
-	for i, inv := range iv.active {
-		prefetchInvalidations(prefetch.Next(iv.active, i))
+	due := iv.visiting
+	for _, a := range iv.active {
+		if now >= a.dueAt {
+			due = append(due, a.invalidation)
+		}
+	}
+	for i, inv := range due {
+		prefetchInvalidations(prefetch.Next(due, i))
 		iv.advance(now, inv)
 		iv.advanceWide(now, inv)
 		iv.declareWait(now, inv)
-		if inv.open() {
-			iv.active[open], iv.activeIDs[open] = inv, iv.activeIDs[i]
-			open++
-		}
 	}
-	iv.active = slices.Delete(iv.active, open, len(iv.active))
-	iv.activeIDs = iv.activeIDs[:open]
+	iv.visiting = emptied(due)
+	open := iv.active[:0]
+	for _, a := range iv.active {
+		if now >= a.dueAt {
+			if !a.open() {
+				continue
+			}
+			a.dueAt = iv.dueAt(a.invalidation)
+		}
+		open = append(open, a)
+	}
+	iv.active = slices.Delete(iv.active, len(open), len(iv.active))
 	iv.review(now)
 	iv.wakeOverdueAbsent(now)
 	return &iv.ready
+}
+
+// dueAt returns when a tick must next look at an open invalidation.
+func (iv *invalidator) dueAt(inv *invalidation) clock.Instant {
+	if inv.wide != nil || inv.inheritedUntil != 0 {
+		return 0
+	}
+	at := inv.Cachers[len(inv.Cachers)-1].Until()
+	if !inv.declared {
+		at = min(at, iv.declaredFrom(inv))
+	}
+	return at
 }
 
 // end notes that a change to a name has been applied. Its watchers are returned by a later endTurn.
@@ -354,9 +387,9 @@ func (iv *invalidator) endTurn(now clock.Instant) (watchers [][]shard.Read, more
 // resend starts every invalidation that had begun by some time again, for the cachers that have yet to
 // acknowledge it. Call it when there is a new link, which may reach some that could not be reached.
 func (iv *invalidator) resend(begunBy clock.Instant) {
-	for _, inv := range iv.active {
-		if len(inv.Cachers) > 0 && inv.began <= begunBy {
-			iv.fanouts.addInvalidation(inv)
+	for _, a := range iv.active {
+		if len(a.Cachers) > 0 && a.began <= begunBy {
+			iv.fanouts.addInvalidation(a.invalidation)
 		}
 	}
 }

@@ -43,7 +43,7 @@ func (d *diagnostics) noteSlow(now clock.Instant, s slowInvalidation) {
 }
 
 // slowWrites lists those of the active invalidations that are open, and what has been slow.
-func (d *diagnostics) slowWrites(now clock.Instant, active []*invalidation) *pb.SlowWrites {
+func (d *diagnostics) slowWrites(now clock.Instant, active []activeInvalidation) *pb.SlowWrites {
 	found := d.tracer.log.Report(now)
 	for _, inv := range active {
 		if !inv.open() {
@@ -53,7 +53,7 @@ func (d *diagnostics) slowWrites(now clock.Instant, active []*invalidation) *pb.
 			found.MoreCurrent = true
 			break
 		}
-		found.Current = append(found.Current, d.slowWrite(now, inv))
+		found.Current = append(found.Current, d.slowWrite(now, inv.invalidation))
 	}
 	return found
 }

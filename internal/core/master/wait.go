@@ -116,9 +116,14 @@ func (iv *invalidator) declareWait(now clock.Instant, inv *invalidation) {
 	wait := longWait{name: inv.Message.Name}
 	if inv.inheritedUntil != 0 {
 		wait.left = restOf(now, inv.inheritedUntil) // mutant:F5-declareWait
-	} else if now.Sub(inv.began) < time.Duration(iv.sessions.Lengths().Cache)/declareAfter {
+	} else if now < iv.declaredFrom(inv) {
 		return
 	}
 	inv.declared = true
 	iv.ready.longWaits = append(iv.ready.longWaits, wait)
+}
+
+// declaredFrom returns when an invalidation of this master's will have grown old.
+func (iv *invalidator) declaredFrom(inv *invalidation) clock.Instant {
+	return inv.began.Add(time.Duration(iv.sessions.Lengths().Cache) / declareAfter)
 }
