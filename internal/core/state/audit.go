@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/prefetch"
 )
 
 // allSessionsVersion is the first cell version in which no client can keep an audit from a session. An audit
@@ -54,6 +55,7 @@ func (s *State) Audit(a *pb.Audit) uint64 {
 	s.meta.reseal()
 
 	h.budget = auditBytes
+	s.writePrefetcher.forAudit(&s.View, prefetch.FirstPart(a.Sessions, PrefetchBatch))
 	for _, token := range a.Sessions {
 		if sess := s.Session(token); sess != nil && (h.budget > 0 || s.meta.version >= allSessionsVersion) {
 			h.session(sess)

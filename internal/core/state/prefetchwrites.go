@@ -362,6 +362,31 @@ func (p *Prefetcher) prefetchRecords(s *View, tokens []uint64) {
 	}
 }
 
+// forAudit asks for some sessions, and for all that their first interests lead to.
+func (p *WritePrefetcher) forAudit(s *View, tokens []uint64) {
+	p.prefetchRecords(s, tokens)
+	for _, sess := range p.sessions {
+		prefetch.Slice(few(sess.interests))
+	}
+	eachInterest := func(visit func(t *topic, place int)) {
+		for _, sess := range p.sessions {
+			for _, in := range few(sess.interests) {
+				if t := s.Interests.topics.inSlot(in.topic); t != nil {
+					visit(t, in.place())
+				}
+			}
+		}
+		p.list.Fetch()
+	}
+	eachInterest(func(t *topic, _ int) { prefetch.AddObject(&p.list, t) })
+	eachInterest(func(t *topic, place int) {
+		prefetch.AddString(&p.list, t.name)
+		if isIn(t.sessions, place) {
+			prefetch.AddObject(&p.list, &t.sessions[place])
+		}
+	})
+}
+
 // prefetchPlaces asks for what markNode will compare, for items that may be nil.
 func (c *changeSet) prefetchPlaces(items []packedNode) {
 	for _, item := range items {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/prefetch"
 )
 
 const rootRevision = 1
@@ -178,10 +179,23 @@ func (n *node) stat() *pb.Stat {
 // walk visits the nodes below the root from a path on, or from the first if that is
 // empty, for as long as visit asks for more. It returns where the next walk begins.
 func (t *tree) walk(from string, visit func(path string, n *node) (more bool)) (next string) {
-	return t.index.walk(from, func(path string) bool {
-		n := t.find(path)
-		return n != nil && visit(path, n)
-	})
+	paths := make([]string, 0, prefetch.Batch+1)
+	for {
+		paths = paths[:0]
+		from = t.index.walk(from, func(path string) bool {
+			paths = append(paths, path)
+			return len(paths) < prefetch.Batch
+		})
+		t.nodes.prefetchPaths(paths)
+		for i, path := range paths {
+			if n := t.find(path); n == nil || !visit(path, n) {
+				return append(paths, from)[i+1]
+			}
+		}
+		if from == "" {
+			return ""
+		}
+	}
 }
 
 func (n *node) record() *pb.NodeRecord { return n.recordIn(new(pb.NodeRecord)) }
