@@ -8,6 +8,9 @@ package pb
 import (
 	"slices"
 	"sync"
+	"unsafe"
+
+	"github.com/tallowmere/bastion/internal/prefetch"
 )
 
 // A batch keeps room for so many replies or versions, and so many renewals, at most.
@@ -33,7 +36,18 @@ func NewDownlink(bulk bool) *Downlink {
 		d = &Downlink{}
 	}
 	d.Bulk = bulk
+	prefetch.Object(d.Renewed)
+	prefetch.Object(d.Versions)
+	d.prefetchSpareReplies()
 	return d
+}
+
+// prefetchSpareReplies asks for those that the next calls of AddReply will use, which another core has cleared.
+func (d *Downlink) prefetchSpareReplies() {
+	const ahead = 3
+	for _, r := range prefetch.FirstPart(d.Replies[len(d.Replies):cap(d.Replies)], ahead) {
+		prefetch.Start(r, unsafe.Sizeof(*r)+2*8) // and its first caller
+	}
 }
 
 // Recycle gives the batch to a later NewDownlink. Nothing may use it again, nor any part that it owns.
@@ -91,6 +105,7 @@ func (d *Downlink) AddReply(reply *Reply, client, id uint64) *Replies {
 		m.replies = Replies{Clients: m.client[:0], Ids: m.id[:0]}
 		d.Replies[n] = &m.replies
 	}
+	d.prefetchSpareReplies()
 	r := d.Replies[n]
 	r.Reply = reply
 	r.Clients = append(r.Clients, client)

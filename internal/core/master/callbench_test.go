@@ -132,6 +132,7 @@ func (r *callBench) millisecond() {
 	})
 	for _, d := range sent {
 		r.hear(d)
+		d.Recycle()
 	}
 	for _, f := range r.master.TakeFetches() {
 		for _, file := range f.Files {

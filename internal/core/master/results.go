@@ -140,6 +140,7 @@ func (m *Master) receive(a arrival) {
 	m.noteFirstUse(a.link)
 	if !m.invalidator.wide.HasIdentified(a.link, a.Uplink) {
 		m.invalidator.wide.Identify(a.link, a.Uplink)
+		a.link.Tracks = true
 		m.workers.askToFlush()
 	}
 	if m.admitOrHold(a) {

@@ -229,7 +229,7 @@ func (w *worker) vet(a arrival) (via *lease.Streak, isUsual bool) {
 
 func (w *worker) knowsProxy(a arrival) bool {
 	l := a.link
-	return !l.Closed && l.UnusedSince == 0 && (l.ProxyID != 0 || a.ProxyId == 0) && w.reader.invalidator.wide.HasIdentified(l, a.Uplink)
+	return !l.Closed && l.UnusedSince == 0 && (l.ProxyID != 0 || a.ProxyId == 0) && (l.Tracks || a.Tracker == 0)
 }
 
 // takeAcks comes before the rest of a batch, so that renewals need not repeat their invalidations.
@@ -332,7 +332,7 @@ func (w *worker) handOver() {
 func (w *worker) flush(turn link.Turn, send func(to LinkID, batch *pb.Downlink)) {
 	w.isUnflushed = false
 	w.owesCredit = w.links.FlushShard(w.number, turn, send)
-	clear(w.reader.answers)
+	w.reader.answers.Clear()
 }
 
 // noteSent follows flush: see Master.Sent.

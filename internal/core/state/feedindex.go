@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tallowmere/bastion/internal/name"
+	"github.com/tallowmere/bastion/internal/prefetch"
 )
 
 // A subtreeID is the seeded hash of a subtree's root. If two are the same, each only pays for the other's changes.
@@ -79,6 +80,12 @@ func (x *subtreeIndex) head(id subtreeID, found *corruption) *indexWord {
 	}
 }
 
+func (x *subtreeIndex) prefetchHead(id subtreeID) {
+	if len(x.heads) > 0 {
+		prefetch.Object(&x.heads[int(id)&(len(x.heads)-1)])
+	}
+}
+
 // add notes that the block's newest revision, at a position, changes a subtree.
 func (x *subtreeIndex) add(id subtreeID, position int, found *corruption) {
 	if 4*x.subtrees >= 3*len(x.heads) {
@@ -127,6 +134,7 @@ func (q *feedRecord) indexLatest(t *tree) {
 	b := &q.blocks[len(q.blocks)-1]
 	position := len(b.ends) - 1
 	q.bytes -= b.weight()
+	const usualDepth = 16
 	var entered map[string]bool // by path, since two with one hash have other directories; nil for the first few entries
 	entries := 0
 	for e := range b.at(position).entries {
@@ -136,11 +144,16 @@ func (q *feedRecord) indexLatest(t *tree) {
 		if e.setsReaders() {
 			b.index.add(t.readersID(e.path), position, t.corruption)
 		}
+		ids := make([]subtreeID, 0, usualDepth)
 		for path := e.path; path != name.Root && !entered[path]; path, _ = name.Split(path) {
-			b.index.add(t.subtreeID(path), position, t.corruption)
+			ids = append(ids, t.subtreeID(path))
+			b.index.prefetchHead(ids[len(ids)-1])
 			if entered != nil {
 				entered[path] = true
 			}
+		}
+		for _, id := range slices.Backward(ids) { // the highest are likely to be at hand
+			b.index.add(id, position, t.corruption)
 		}
 	}
 	q.bytes += b.weight()

@@ -117,7 +117,8 @@ func (p *WritePrefetcher) ForEncoding(commands []*pb.Command) {
 }
 
 // ForAdmission asks for all that a master needs to draft the changes, and to see whether their names have cachers.
-func (p *WritePrefetcher) ForAdmission(s *View) {
+// It returns the likely slots of their sessions, in a slice that is good until the next call.
+func (p *WritePrefetcher) ForAdmission(s *View) []int32 {
 	p.names = append(p.names, p.paths...)
 	for _, path := range p.linked {
 		if i := strings.LastIndexByte(path, '/'); i > 0 {
@@ -128,6 +129,7 @@ func (p *WritePrefetcher) ForAdmission(s *View) {
 	p.find(s, wholeSession)
 	p.prefetchLanes()
 	p.changes = emptied(p.changes)
+	return p.slots
 }
 
 // ForInvalidation asks for all that it takes to list the cachers of the names that were touched.

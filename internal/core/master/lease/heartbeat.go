@@ -23,10 +23,14 @@ const (
 // A Streak is one unbroken stretch of time in which a proxy has been answering.
 // Once broken it never changes: if the proxy comes back, it begins another.
 type Streak struct {
-	proxy       uint64
-	heardAt     clock.Instant // its last answer
-	leasesUntil atomic.Int64  // the end of the last session lease that was granted through it
-	answeredAt  clock.Instant // its last answer, on its own clock; zero in an inherited streak until the first
+	proxy      uint64
+	heardAt    clock.Instant // its last answer
+	answeredAt clock.Instant // its last answer, on its own clock; zero in an inherited streak until the first
+
+	// Every shard searches the streaks for each batch, so what it writes is in another line of the processor's cache.
+	_           [64]byte
+	leasesUntil atomic.Int64 // the end of the last session lease that was granted through it
+	_           [32]byte
 }
 
 // noteLease takes the end of a session lease that was granted through the streak. Shards call it side by side.

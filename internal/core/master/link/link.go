@@ -34,6 +34,7 @@ type Link struct {
 	ProxyID    uint64 // zero until the proxy gives it
 	Closed     bool
 	Renews     bool // a KeepAlive has come by it
+	Tracks     bool // its proxy is sent wide invalidations by it
 	Standalone bool // it was made with a proxy's certificate
 	// Successor is the link that its proxy uses instead, if it is closed for that reason.
 	Successor *Link
@@ -231,12 +232,9 @@ func (q *Queue) flush(to ID, turn *Turn, send func(to ID, batch *pb.Downlink)) {
 		}
 		clear(batches)
 	}
-	hadManyAnswers := len(q.answers) > maxKeptAnswers
 	q.full = q.full[:0]
 	q.bulk = q.bulk[:0]
-	if clear(q.answers); hadManyAnswers { // to clear a map takes time for all that it has ever held
-		q.answers = nil
-	}
+	q.answers.Clear()
 }
 
 // Invalidate adds a session to the invalidation's one message for this proxy.

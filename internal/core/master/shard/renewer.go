@@ -5,7 +5,6 @@ import (
 	"github.com/tallowmere/bastion/internal/core/master/lease"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
-	"github.com/tallowmere/bastion/internal/prefetch"
 )
 
 // FreeListedInterests is how many interests an untracked session's renewal may list without any budget.
@@ -59,12 +58,9 @@ func (s *Shard) StepLeases(now clock.Instant) {
 	for i := range requests {
 		s.lookups.Session(requests[i].Token)
 	}
-	s.lookups.Prefetch(s.state)
+	s.renewer.Sessions.Prefetch(s.lookups.Prefetch(s.state))
 	for i := range requests {
-		r := &requests[i]
-		if s.identify(&r.Sender, r.batch.From); r.Session != nil {
-			prefetch.Object(s.renewer.Sessions.Of(r.Session))
-		}
+		s.identify(&requests[i].Sender, requests[i].batch.From)
 	}
 	for i := range requests {
 		s.answerLease(now, &requests[i])
