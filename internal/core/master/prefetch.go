@@ -22,24 +22,7 @@ func (in *intake) prefetch(calls []linkCall) {
 		}
 	}
 	in.prefetcher.Paths()
-	in.admission.prefetch(calls)
 	in.sessions.Prefetch(in.prefetcher.ForAdmission(in.state))
-}
-
-// prefetch asks for the places of some changes in its tables, which other cores have last written.
-func (a *admission) prefetch(calls []linkCall) {
-	if len(calls) <= 2 {
-		return
-	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	for _, c := range calls {
-		if c.change != nil {
-			a.changes.Prefetch(requestID{c.Session, c.Request.Id})
-			a.admitted.Prefetch(c.Session)
-			a.memory.comingLanes.Prefetch(c.Session)
-		}
-	}
 }
 
 // prefetchAdmitted takes each index of the calls that the shards have passed on in turn.

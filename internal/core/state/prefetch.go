@@ -64,8 +64,8 @@ func (p *Prefetcher) Checks(s *View, all []*pb.Sequencer) {
 	}
 }
 
-// Prefetch asks for what has been noted. It returns the likely slots of the sessions, in a slice that is good until the next call.
-func (p *Prefetcher) Prefetch(s *View) []int32 {
+// Prefetch asks for what has been noted.
+func (p *Prefetcher) Prefetch(s *View) {
 	for _, of := range p.read {
 		path, _ := name.Parse(of)
 		p.paths = append(p.paths, path)
@@ -78,7 +78,6 @@ func (p *Prefetcher) Prefetch(s *View) []int32 {
 		}
 	}
 	p.interested = p.interested[:0]
-	return p.slots
 }
 
 // How much of a Session is needed, from its start.

@@ -5,6 +5,7 @@ import (
 	"github.com/tallowmere/bastion/internal/core/master/lease"
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/prefetch"
 )
 
 // FreeListedInterests is how many interests an untracked session's renewal may list without any budget.
@@ -58,9 +59,12 @@ func (s *Shard) StepLeases(now clock.Instant) {
 	for i := range requests {
 		s.lookups.Session(requests[i].Token)
 	}
-	s.renewer.Sessions.Prefetch(s.lookups.Prefetch(s.state))
+	s.lookups.Prefetch(s.state)
 	for i := range requests {
-		s.identify(&requests[i].Sender, requests[i].batch.From)
+		r := &requests[i]
+		if s.identify(&r.Sender, r.batch.From); r.Session != nil {
+			prefetch.Object(s.renewer.Sessions.Of(r.Session))
+		}
 	}
 	for i := range requests {
 		s.answerLease(now, &requests[i])

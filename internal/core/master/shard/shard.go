@@ -53,8 +53,6 @@ func New(st *state.View, rn Renewer, reader Reader) *Shard {
 // Add takes a batch.
 func (s *Shard) Add(b Batch) {
 	if n := len(b.Acks) + len(b.Tokens); n > 0 {
-		prefetch.Slice(b.Tokens)
-		prefetch.Slice(b.Stamps)
 		s.leaseBatches.push(b, n)
 	}
 	if len(b.Calls) > 0 || b.EarnsCredit {
