@@ -9,8 +9,9 @@ import "google.golang.org/protobuf/encoding/protowire"
 
 // The numbers of the fields that lead to the parts which are allocated here.
 const (
-	changeTxnField = 2
-	txnOpsField    = 1
+	changeTxnField           = 2
+	txnOpsField              = 1
+	batchAddedInterestsField = 3
 )
 
 // decode is Uplink.UnmarshalVT.
@@ -24,8 +25,31 @@ func (up *ReceivedUplink) decode(encoded []byte) error {
 		return decodeAround(call, callRequestField, m.call.UnmarshalVT, func(request []byte) error {
 			m.call.Request = &m.request
 			return decodeAround(request, changeField, m.request.UnmarshalVT, func(change []byte) error {
-				return decodeChange(change, &m.request.Change)
+				return decodeChange(change, &m.request.Change, &changeMemory{})
 			})
+		})
+	})
+}
+
+// Decode is Batch.UnmarshalVT.
+func (bm *BatchMemory) Decode(encoded []byte) (*Batch, error) {
+	commands := bm.commands.renew(countField(encoded, batchCommandsField))
+	interests := bm.interests.renew(countField(encoded, batchAddedInterestsField))
+	b := &Batch{Commands: make([]*Command, 0, len(commands)), AddedInterests: make([]*Interest, 0, len(interests))}
+	decodeOthers := func(fields []byte) error {
+		return decodeAround(fields, batchAddedInterestsField, b.UnmarshalVT, func(interest []byte) error {
+			in := &interests[0]
+			interests = interests[1:]
+			b.AddedInterests = append(b.AddedInterests, in)
+			return in.UnmarshalVT(interest)
+		})
+	}
+	return b, decodeAround(encoded, batchCommandsField, decodeOthers, func(command []byte) error {
+		m := &commands[0]
+		commands = commands[1:]
+		b.Commands = append(b.Commands, &m.command)
+		return decodeAround(command, changeField, m.command.UnmarshalVT, func(change []byte) error {
+			return decodeChange(change, &m.command.Change, &m.change)
 		})
 	})
 }
@@ -38,12 +62,11 @@ type changeMemory struct {
 	op     Op
 }
 
-// decodeChange decodes into a field, which may be nil.
-func decodeChange(encoded []byte, field **Change) error {
+// decodeChange decodes into a field, and uses the memory if that is nil.
+func decodeChange(encoded []byte, field **Change, m *changeMemory) error {
 	if *field != nil {
 		return (*field).UnmarshalVT(encoded)
 	}
-	m := &changeMemory{}
 	*field = &m.change
 	return decodeAround(encoded, changeTxnField, m.change.UnmarshalVT, func(txn []byte) error {
 		m.change.Txn = &m.txn

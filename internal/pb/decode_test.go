@@ -28,27 +28,43 @@ func sampleUplink() *Uplink {
 	return up
 }
 
-// checkDecoder holds the decoder to the generated one, and reports whether the bytes were a message.
-func checkDecoder(t *testing.T, encoded []byte) (isValid bool) {
+func sampleBatch() *Batch {
+	b := &Batch{Epoch: 2, AddedInterests: []*Interest{{Session: 1, Name: "/a"}, {}}, RemovedInterests: []*Interest{{Name: "/b"}}, Time: 5}
+	for _, c := range sampleChanges() {
+		b.Commands = append(b.Commands, &Command{Session: 1, Request: 2, Invalidated: []string{"/a"}, Change: c, BriefError: true})
+	}
+	return b
+}
+
+// checkDecoders holds each decoder to the generated one, and reports whether the bytes were either message.
+func checkDecoders(t *testing.T, memory *BatchMemory, encoded []byte) (isValid bool) {
 	t.Helper()
+	check := func(want, got interface {
+		Message
+		proto.Message
+	}, err error) {
+		wantErr := want.UnmarshalVT(encoded)
+		if (err == nil) != (wantErr == nil) || err == nil && !(proto.Equal(got, want) && bytes.Equal(Encode(got), Encode(want))) {
+			t.Fatalf("%x gave %v and %v, not %v and %v", encoded, got, err, want, wantErr)
+		}
+		isValid = isValid || err == nil
+	}
 	frame := slices.Clone(encoded)
 	up := newReceivedUplink()
 	defer up.Release()
-	err := up.decode(frame)
+	upErr := up.decode(frame)
+	batch, batchErr := memory.Decode(frame)
 	clear(frame) // as the next would overwrite it
-	got, want := &up.Uplink, &Uplink{}
-	wantErr := want.UnmarshalVT(encoded)
-	if (err == nil) != (wantErr == nil) || err == nil && !(proto.Equal(got, want) && bytes.Equal(Encode(got), Encode(want))) {
-		t.Fatalf("%x gave %v and %v, not %v and %v", encoded, got, err, want, wantErr)
-	}
-	return err == nil
+	check(&Uplink{}, &up.Uplink, upErr)
+	check(&Batch{}, batch, batchErr)
+	return isValid
 }
 
-func TestTheDecoderAgreesWithTheGeneratedOneOnDamagedBatches(t *testing.T) {
+func TestDecodersAgreeWithTheGeneratedOnesOnDamagedBatches(t *testing.T) {
 	r := rand.New(rand.NewPCG(1, 2))
-	valid := 0
-	for range 30_000 {
-		encoded := Encode(sampleUplink())
+	samples, memory, valid := []Message{sampleUplink(), sampleBatch()}, &BatchMemory{}, 0
+	for i := range 40_000 {
+		encoded := Encode(samples[i%2])
 		for range r.IntN(3) {
 			switch at := r.IntN(len(encoded)); r.IntN(4) {
 			case 0:
@@ -61,29 +77,54 @@ func TestTheDecoderAgreesWithTheGeneratedOneOnDamagedBatches(t *testing.T) {
 				encoded = append(encoded, encoded[at:]...)
 			}
 		}
-		if checkDecoder(t, encoded) {
+		if checkDecoders(t, memory, encoded) {
 			valid++
 		}
 	}
-	if valid < 12_000 {
+	if valid < 16_000 {
 		t.Errorf("only %d batches decoded", valid)
 	}
 }
 
-func TestTheDecoderMergesAPartThatComesTwice(t *testing.T) {
+func TestDecodersMergeAPartThatComesTwice(t *testing.T) {
 	field := func(number protowire.Number, value []byte) []byte {
 		return protowire.AppendBytes(protowire.AppendTag(nil, number, protowire.BytesType), value)
 	}
 	twice := func(number protowire.Number, value []byte) []byte { return bytes.Repeat(field(number, value), 2) }
 	change := twice(changeTxnField, twice(txnOpsField, Encode(&Op{Path: "/a"})))
-	if encoded := twice(uplinkCallsField, twice(callRequestField, twice(changeField, change))); !checkDecoder(t, encoded) {
-		t.Errorf("%x is no batch", encoded)
+	for _, encoded := range [][]byte{
+		twice(uplinkCallsField, twice(callRequestField, twice(changeField, change))),
+		twice(batchCommandsField, twice(changeField, change)),
+	} {
+		if !checkDecoders(t, &BatchMemory{}, encoded) {
+			t.Errorf("%x is no batch", encoded)
+		}
 	}
 }
 
-func FuzzUplinkDecoder(f *testing.F) {
+// A group is a kind of field that only the generated code reads.
+func TestDecodersTakeWhatFollowsAGroup(t *testing.T) {
+	group := protowire.AppendTag(protowire.AppendTag(nil, 200, protowire.StartGroupType), 200, protowire.EndGroupType)
+	for _, sample := range []Message{sampleUplink(), sampleBatch()} {
+		if encoded := slices.Concat(Encode(sample), group, Encode(sample)); !checkDecoders(t, &BatchMemory{}, encoded) {
+			t.Errorf("%x is no batch", encoded)
+		}
+	}
+}
+
+func TestABatchMemoryTakesEntriesOfAnySizeInTurn(t *testing.T) {
+	memory, sample := &BatchMemory{}, Encode(sampleBatch())
+	for _, copies := range []int{1, 40, 0, 3, keptItems, 2, 300, 1} {
+		if !checkDecoders(t, memory, bytes.Repeat(sample, copies)) || cap(memory.commands)+cap(memory.interests) > 2*keptItems {
+			t.Fatalf("%d copies did not decode, or left too much room", copies)
+		}
+	}
+}
+
+func FuzzDecoders(f *testing.F) {
 	f.Add(Encode(sampleUplink()))
-	f.Fuzz(func(t *testing.T, encoded []byte) { checkDecoder(t, encoded) })
+	f.Add(Encode(sampleBatch()))
+	f.Fuzz(func(t *testing.T, encoded []byte) { checkDecoders(t, &BatchMemory{}, encoded) })
 }
 
 func TestADetachedCallIsTheSame(t *testing.T) {

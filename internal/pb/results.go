@@ -91,10 +91,13 @@ const maxCounterBytes = 256
 // ParseCounter returns the number in a file: decimal digits, perhaps with a sign, space around them or a
 // byte-order mark. A blank file holds 0. This decides what an entry does, so it is fixed for each cell version.
 func ParseCounter(contents string) (value int64, isNumber bool) {
-	if len(contents) > maxCounterBytes { // ParseInt would copy it all into its error
+	if len(contents) > maxCounterBytes {
 		return 0, false
 	}
 	digits := strings.Trim(strings.TrimPrefix(contents, "\ufeff"), " \t\r\n")
+	if strings.TrimLeft(digits, "+-0123456789") != "" { // most files are no counters, and ParseInt would copy each into an error
+		return 0, false
+	}
 	value, err := strconv.ParseInt(cmp.Or(digits, "0"), 10, 64)
 	return value, err == nil
 }

@@ -158,7 +158,7 @@ func (n *Node) batchOf(e consensus.Entry) (*pb.Batch, error) {
 	}
 	decoded := &n.ahead.decoded
 	decoded.decode(e)
-	return decoded.batch, decoded.err
+	return decoded.take()
 }
 
 // explainPanic, deferred, adds to a panic the index of the entry that caused it.

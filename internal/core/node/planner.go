@@ -43,12 +43,22 @@ type decodedEntry struct {
 	index, term uint64
 	batch       *pb.Batch
 	err         error
+
+	// The next entry is decoded while the last is being installed, so two take turns.
+	memory, lastMemory pb.BatchMemory
+}
+
+// take returns the batch, which is good until another has been taken and a third is decoded.
+func (d *decodedEntry) take() (*pb.Batch, error) {
+	batch, err := d.batch, d.err
+	*d = decodedEntry{memory: d.lastMemory, lastMemory: d.memory}
+	return batch, err
 }
 
 func (d *decodedEntry) decode(e consensus.Entry) {
 	if d.index != e.Index || d.term != e.Term {
-		*d = decodedEntry{index: e.Index, term: e.Term}
-		d.batch, d.err = state.DecodeEntry(e.Data)
+		d.index, d.term = e.Index, e.Term
+		d.batch, d.err = state.DecodeEntryIn(&d.memory, e.Data)
 	}
 }
 

@@ -37,7 +37,7 @@ func (s *State) Apply(term uint64, b *pb.Batch) []Outcome {
 }
 
 // Plan takes an entry of the given term. It may run beside queries, and the plan may be dropped.
-// Saves may come before Install. The state keeps parts of the batch, and does not write to it.
+// Saves may come before Install. The state does not write to the batch. It keeps parts of it, but none that are in a pb.BatchMemory.
 func (s *State) Plan(term uint64, b *pb.Batch) *Plan {
 	p := &s.plan
 	p.term = term

@@ -43,9 +43,12 @@ func (s *View) VersionToPropose() uint32 {
 
 // DecodeEntry decodes the data of a log entry for Apply. It fails with
 // version.ErrUnsupported unless this program understands all of it (V2).
-func DecodeEntry(data []byte) (*pb.Batch, error) {
-	b := &pb.Batch{}
-	if err := b.UnmarshalVT(data); err != nil {
+func DecodeEntry(data []byte) (*pb.Batch, error) { return DecodeEntryIn(&pb.BatchMemory{}, data) }
+
+// DecodeEntryIn is DecodeEntry into memory that can be used again once the entry has been installed.
+func DecodeEntryIn(memory *pb.BatchMemory, data []byte) (*pb.Batch, error) {
+	b, err := memory.Decode(data)
+	if err != nil {
 		return nil, fmt.Errorf("%w: it does not decode: %w", version.ErrUnsupported, err)
 	}
 	if err := version.CheckCell(b.Version); err != nil { // mutant:V2-DecodeEntry

@@ -176,8 +176,9 @@ func (r *segmentRecycler) createBlank(zeroed bool) error {
 	if err != nil {
 		return err
 	}
+	zeros := make([]byte, zeroingStep)
 	for left := r.segmentSize; zeroed && left > 0 && err == nil; left -= zeroingStep {
-		if _, err = file.Write(make([]byte, min(left, zeroingStep))); err == nil {
+		if _, err = file.Write(zeros[:min(left, zeroingStep)]); err == nil {
 			err = file.SyncData()
 		}
 	}
