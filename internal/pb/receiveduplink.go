@@ -3,6 +3,8 @@ package pb
 import (
 	"sync"
 	"sync/atomic"
+
+	"github.com/tallowmere/bastion/internal/prefetch"
 )
 
 // keptCalls is the most for which a ReceivedUplink keeps room.
@@ -28,6 +30,7 @@ var receivedUplinks = sync.Pool{New: func() any { return new(ReceivedUplink) }}
 // newReceivedUplink returns an empty one, with one user.
 func newReceivedUplink() *ReceivedUplink {
 	up := receivedUplinks.Get().(*ReceivedUplink)
+	prefetch.Object(up) // another core has cleared it
 	up.users.Store(1)
 	return up
 }
@@ -40,6 +43,8 @@ func (up *ReceivedUplink) makeRoom(calls int) {
 		up.Calls = make([]*Call, 0, room)
 	}
 	up.calls = up.calls[:calls]
+	prefetch.End(up.Calls)
+	prefetch.Slice(up.calls)
 }
 
 // Hold adds a user, and returns the batch. That may be nil.

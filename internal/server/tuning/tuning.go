@@ -5,6 +5,7 @@ package tuning
 import (
 	"context"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
@@ -31,6 +32,10 @@ const (
 	// it has, for tens of milliseconds. So it spends up to an eighth of its memory on collecting so many times less often.
 	spareFactor  = 2
 	spareDivisor = 8
+
+	// Go notes a stack for the heap's profile once in defaultSampling bytes, which was a twentieth of the cost of allocating.
+	defaultSampling = 512 << 10
+	sampling        = 4 << 20
 
 	tuneEvery = 250 * time.Millisecond
 )
@@ -63,6 +68,9 @@ func (h Heap) within(memory int) Heap {
 // have left unsaid. Call it once, before the heap has grown.
 func Start(ctx context.Context, kind Heap) {
 	kind = kind.within(Memory())
+	if runtime.MemProfileRate == defaultSampling { // GODEBUG can give another
+		runtime.MemProfileRate = sampling
+	}
 	ReserveHugePages(kind.huge)
 	limitGarbage(Memory())
 	if os.Getenv("GOMAXPROCS") == "" {
