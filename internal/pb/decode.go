@@ -24,9 +24,7 @@ func (up *ReceivedUplink) decode(encoded []byte) error {
 		up.Calls = append(up.Calls, &m.call)
 		return decodeAround(call, callRequestField, m.call.UnmarshalVT, func(request []byte) error {
 			m.call.Request = &m.request
-			return decodeAround(request, changeField, m.request.UnmarshalVT, func(change []byte) error {
-				return decodeChange(change, &m.request.Change, &changeMemory{})
-			})
+			return m.request.UnmarshalVT(request)
 		})
 	})
 }
