@@ -14,11 +14,11 @@ const (
 	batchAddedInterestsField = 3
 )
 
-// decode is Uplink.UnmarshalVT.
-func (up *ReceivedUplink) decode(encoded []byte) error {
-	up.makeRoom(countField(encoded, uplinkCallsField))
+// decodeUplink is Uplink.UnmarshalVT.
+func decodeUplink(encoded []byte) (*ReceivedUplink, error) {
+	up := newReceivedUplink(countField(encoded, uplinkCallsField))
 	free := up.calls
-	return decodeAround(encoded, uplinkCallsField, up.UnmarshalVT, func(call []byte) error {
+	return up, decodeAround(encoded, uplinkCallsField, up.UnmarshalVT, func(call []byte) error {
 		m := &free[0]
 		free = free[1:]
 		up.Calls = append(up.Calls, &m.call)

@@ -50,9 +50,8 @@ func checkDecoders(t *testing.T, memory *BatchMemory, encoded []byte) (isValid b
 		isValid = isValid || err == nil
 	}
 	frame := slices.Clone(encoded)
-	up := newReceivedUplink()
+	up, upErr := decodeUplink(frame)
 	defer up.Release()
-	upErr := up.decode(frame)
 	batch, batchErr := memory.Decode(frame)
 	clear(frame) // as the next would overwrite it
 	check(&Uplink{}, &up.Uplink, upErr)
@@ -117,6 +116,14 @@ func TestABatchMemoryTakesEntriesOfAnySizeInTurn(t *testing.T) {
 	for _, copies := range []int{1, 40, 0, 3, keptItems, 2, 300, 1} {
 		if !checkDecoders(t, memory, bytes.Repeat(sample, copies)) || cap(memory.commands)+cap(memory.interests) > 2*keptItems {
 			t.Fatalf("%d copies did not decode, or left too much room", copies)
+		}
+	}
+}
+
+func TestUplinksOfAnySizeAreDecodedInTurn(t *testing.T) {
+	for _, calls := range []int{0, 8, 9, 1, 33, MaxUplinkCalls, 200, MaxUplinkCalls + 1, 32, 7} {
+		if !checkDecoders(t, &BatchMemory{}, Encode(&Uplink{Calls: slices.Repeat(sampleUplink().Calls, calls)[:calls]})) {
+			t.Errorf("%d calls did not decode", calls)
 		}
 	}
 }

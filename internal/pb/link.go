@@ -49,8 +49,7 @@ func decodeCounted(encoded []byte) (*ReceivedUplink, error) {
 	if err := CheckParts(encoded, (*Uplink)(nil), maxUplinkParts); err != nil {
 		return nil, err
 	}
-	up := newReceivedUplink()
-	return up, up.decode(encoded)
+	return decodeUplink(encoded)
 }
 
 // emptyBadRequests returns the encoding of an Uplink in which each request that cannot be decoded

@@ -1,14 +1,18 @@
 package pb
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/tallowmere/bastion/internal/prefetch"
 )
 
-// keptCalls is the most for which a ReceivedUplink keeps room.
-const keptCalls = 64
+// callRooms has the numbers of calls for which a ReceivedUplink may have room. So none takes much more memory than its batch needs.
+var callRooms = [...]int{8, 32, MaxUplinkCalls / 2, MaxUplinkCalls}
+
+// receivedUplinks has a pool for each of those.
+var receivedUplinks [len(callRooms)]sync.Pool
 
 // A ReceivedUplink is an Uplink whose memory is used again, once all its users have released it. Release may be left out, at some cost in time.
 //
@@ -17,6 +21,7 @@ const keptCalls = 64
 type ReceivedUplink struct {
 	Uplink
 	calls []callMemory
+	pool  *sync.Pool // nil if it is too large for any
 	users atomic.Int32
 }
 
@@ -25,26 +30,23 @@ type callMemory struct {
 	request Request
 }
 
-var receivedUplinks = sync.Pool{New: func() any { return new(ReceivedUplink) }}
-
-// newReceivedUplink returns an empty one, with one user.
-func newReceivedUplink() *ReceivedUplink {
-	up := receivedUplinks.Get().(*ReceivedUplink)
+// newReceivedUplink returns an empty one for so many calls, with one user.
+func newReceivedUplink(calls int) *ReceivedUplink {
+	var up *ReceivedUplink
+	var pool *sync.Pool
+	room := calls
+	if i, _ := slices.BinarySearch(callRooms[:], calls); i < len(callRooms) {
+		pool, room = &receivedUplinks[i], callRooms[i]
+		up, _ = pool.Get().(*ReceivedUplink)
+	}
+	if up == nil {
+		up = &ReceivedUplink{Uplink: Uplink{Calls: make([]*Call, 0, room)}, calls: make([]callMemory, room), pool: pool}
+	}
 	prefetch.Object(up) // another core has cleared it
+	up.calls = up.calls[:calls]
+	prefetch.Slice(up.calls)
 	up.users.Store(1)
 	return up
-}
-
-// makeRoom is for a batch of so many calls.
-func (up *ReceivedUplink) makeRoom(calls int) {
-	if calls > cap(up.calls) {
-		room := max(calls, min(2*calls, keptCalls))
-		up.calls = make([]callMemory, room)
-		up.Calls = make([]*Call, 0, room)
-	}
-	up.calls = up.calls[:calls]
-	prefetch.End(up.Calls)
-	prefetch.Slice(up.calls)
 }
 
 // Hold adds a user, and returns the batch. That may be nil.
@@ -69,8 +71,8 @@ func (up *ReceivedUplink) Release() {
 	clear(up.calls)
 	clear(up.Calls)
 	up.Uplink = Uplink{Calls: up.Calls[:0]}
-	if cap(up.calls) <= keptCalls {
-		receivedUplinks.Put(up)
+	if up.pool != nil {
+		up.pool.Put(up)
 	}
 }
 

@@ -15,7 +15,7 @@ import (
 
 // A batch keeps room for so many replies or versions, and so many renewals, at most.
 const (
-	keptReplies  = 64
+	keptReplies  = MaxUplinkCalls
 	keptRenewals = 1024
 )
 

@@ -12,7 +12,7 @@ func fill(d *Downlink, callers int, reply *Reply, fanouts []*Fanout) {
 	d.ExpectRenewed(callers)
 	for i := range uint64(callers) {
 		r := d.AddReply(reply, i, i+1)
-		for range i * i / 8 { // others join it
+		for range i % 50 * (i % 50) / 4 { // others join it
 			r.Clients, r.Ids = append(r.Clients, 7), append(r.Ids, 8)
 		}
 		d.AddVersion(i, i+1, i+2, true)
@@ -25,10 +25,6 @@ func TestAClearedBatchSaysOnlyWhatItIsGivenNext(t *testing.T) {
 	reply, fanouts := &Reply{Revision: 4}, []*Fanout{{Sessions: []uint64{1}}}
 	used := &Downlink{}
 	for i, callers := range []int{3, 1, 40, 2, 2 * keptReplies, 5, 2 * keptRenewals, 30, 1} {
-		if callers > 4*keptReplies {
-			used.ExpectRenewed(callers)
-			callers = 1
-		}
 		fresh := &Downlink{}
 		fill(fresh, callers, reply, fanouts)
 		fill(used, callers, reply, fanouts)

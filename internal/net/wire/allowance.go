@@ -77,20 +77,31 @@ func (c *Conn) nextPiece() piece {
 	return p
 }
 
-// fragmentOf is used by the writer, which encodes a frame once for all its pieces.
-func (c *Conn) fragmentOf(p piece) frame {
+// appendFragment is used by the writer, which encodes a frame once for all its pieces.
+func (c *Conn) appendFragment(buf []byte, p piece) []byte {
+	isLink := c.limits == ServerLimits // a client that reads slowly must hold no more than it is charged for
 	if p.from == 0 {
-		c.cutFrame = pb.Encode(p.of.message)
+		c.cutFrame = new([]byte)
+		if isLink {
+			c.cutFrame = buffers.Get().(*[]byte)
+		}
+		*c.cutFrame = slices.Grow((*c.cutFrame)[:0], p.of.size)[:p.of.size]
+		pb.EncodeInto(*c.cutFrame, p.of.message)
+		p.of.noteEncoded()
 	}
 	wrap, last := c.wrap, p.to == p.of.size
 	if wrap == nil {
 		wrap = serverFragment
 	}
-	f := wrap(c.cutFrame[p.from:p.to], last)
+	f := wrap((*c.cutFrame)[p.from:p.to], last)
+	buf = appendFrame(buf, frame{f, f.SizeVT()})
+	if last && isLink {
+		buffers.Put(c.cutFrame)
+	}
 	if last {
 		c.cutFrame = nil
 	}
-	return frame{f, f.SizeVT()}
+	return buf
 }
 
 func serverFragment(piece []byte, last bool) pb.Message {
