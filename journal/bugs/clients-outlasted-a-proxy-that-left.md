@@ -12,4 +12,4 @@ To send `ended` would have reached 0.8's clients too, but it would be untrue: th
 
 **Cost.** The proxy hangs up a second later. If the restoration is given up instead of the old cell, that proxy ends the session of each client that calls it, until it is restarted.
 
-**What is left.** A client that had moved to another server learns of it when it next greets that address, within 20 minutes for each address that it was given. A client of 0.8 is not told.
+**What is left.** A client that had moved to another server learns of it when it next greets that address, within 20 minutes for each address that it was given. A client of 0.8 is not told (`TestKnownIssueClientThatHasLeftItsProxyHearsLateOfTheRestoration` shows the first).

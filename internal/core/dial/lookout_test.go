@@ -179,3 +179,14 @@ func TestKnownIssueRestorationAtOneAddressOfALargeFleetIsMissed(t *testing.T) {
 		return nil
 	})
 }
+
+// The client was given only that proxy, which answered, and has since moved to a server that it learned of.
+func TestKnownIssueClientThatHasLeftItsProxyHearsLateOfTheRestoration(t *testing.T) {
+	l := newLookout("proxy:1", 1, 1, nil, 0)
+	knownbug.Expect(t, func() error {
+		if pause := l.Pause(); pause > time.Minute {
+			return fmt.Errorf("it greets that proxy only after %v", pause)
+		}
+		return nil
+	})
+}
