@@ -306,13 +306,22 @@ func (c *cell) runClient(cl *client) (busy bool) {
 	return busy
 }
 
+// asReceived returns a batch as a replica has it from a link, in memory that is zeroed once the master has released it.
+func asReceived(up *pb.Uplink) master.Screened {
+	received, err := pb.DecodeUplink(pb.Encode(up))
+	if err != nil {
+		panic(err)
+	}
+	return master.ScreenReceived(received)
+}
+
 func (c *cell) runMaster() (busy bool) {
 	answers := 0
 	if c.master == nil || c.stalled {
 		return false
 	}
 	for _, up := range c.uplinks {
-		c.master.Receive(c.now, link, up)
+		c.master.ReceiveScreened(c.now, link, asReceived(up))
 	}
 	c.uplinks = nil
 	c.mostAdmitted = max(c.mostAdmitted, c.master.AdmittedChanges()-c.admitted)

@@ -68,7 +68,7 @@ func (c *tenants) send(client string, r *pb.Request) uint64 {
 	c.lastID++
 	r.Id = c.lastID
 	call := &pb.Call{Session: pb.Token(cl.session.Secret(), cl.who), Request: r}
-	c.master.Receive(c.now, rawLink, &pb.Uplink{Epoch: c.master.Epoch(), Calls: []*pb.Call{call}})
+	c.master.ReceiveScreened(c.now, rawLink, asReceived(&pb.Uplink{Epoch: c.master.Epoch(), Calls: []*pb.Call{call}}))
 	return r.Id
 }
 
