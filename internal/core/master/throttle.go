@@ -48,8 +48,6 @@ type throttle[K comparable] struct {
 	spares  spares[writer[K]]
 
 	writing, recentlyLight share.Recent[K]
-
-	load share.LoadWindow // see noteLoad
 }
 
 // A writer is a session or a principal.
@@ -109,14 +107,10 @@ func (th *throttle[K]) setHurried(w *writer[K], isHurried bool) {
 
 func (th *throttle[K]) window(now clock.Instant) int {
 	if th.writing.Several(now) {
-		return th.load.Of(th.limits.window)
+		return th.limits.window
 	}
 	return th.limits.windowAlone
 }
-
-// noteLoad narrows the windows while several heavy writers saturate the loop. None of them yields to another, and
-// each pass applies a window for each, so full ones would only make every change wait for longer passes.
-func (th *throttle[K]) noteLoad(saturated bool) { th.load.NoteLoad(saturated && len(th.heavy) > 1) }
 
 // yields reports whether a heavy writer must leave time in the log for a light one.
 func (th *throttle[K]) yields(now clock.Instant, w *writer[K]) bool {
@@ -150,7 +144,7 @@ func (th *throttle[K]) release(now clock.Instant, pass func(*change)) {
 
 func (th *throttle[K]) releaseBurst(now clock.Instant, w *writer[K], pass func(*change)) {
 	bulk := 0
-	for len(w.waiting) > 0 && w.logged < th.load.Of(th.limits.window) && bulk < burstBulk {
+	for len(w.waiting) > 0 && w.logged < th.limits.window && bulk < burstBulk {
 		ch := w.next()
 		bulk += ch.size - changeOverhead
 		pass(ch)

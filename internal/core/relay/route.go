@@ -1,9 +1,6 @@
 package relay
 
 import (
-	"time"
-
-	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/pb"
 )
 
@@ -36,8 +33,6 @@ type link struct {
 	via    string     // the follower that carries it; empty if it is direct
 	report *pb.Report // the latest; nil until the replica has spoken
 
-	pingedAt      clock.Instant
-	pingsOut      int // that have yet to have a pong of their own
 	unanswered    int // pings since it last showed that it works both ways
 	healthyRounds int // rounds since it was last overdue, or was put to use
 }
@@ -49,9 +44,6 @@ func isAnswer(d *pb.Downlink) bool {
 }
 
 func (l *link) receive(d *pb.Downlink) {
-	if d.Pong && !d.Receiving {
-		l.pingsOut = max(l.pingsOut-1, 0)
-	}
 	if d.Report != nil {
 		l.report = d.Report
 	}
@@ -76,14 +68,6 @@ func (l *link) countRound(wanted bool) (ping bool) {
 		l.healthyRounds = 0
 	}
 	return ping
-}
-
-// pingDelay returns for how long the oldest ping has been out, if any is.
-func (l *link) pingDelay(now clock.Instant) time.Duration {
-	if l.pingsOut == 0 {
-		return 0
-	}
-	return now.Sub(l.pingedAt) + time.Duration(l.pingsOut-1)*pingEvery
 }
 
 func (l *link) overdue() bool { return l.unanswered >= raceAfter }

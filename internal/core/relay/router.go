@@ -115,9 +115,6 @@ func (r *Router) Receive(now clock.Instant, id LinkID, d *pb.Downlink) {
 		return // a link to another cell is never put to use (P13)
 	}
 	rt.lastHeardRound = r.round
-	if l == rt.active && rt.to.Name == r.relay.Master() && d.Pong && !d.Receiving {
-		r.relay.uplink.pingDelay = l.pingDelay(now)
-	}
 	l.receive(d)
 	if l == rt.active && rt.to.Name == r.relay.Master() && r.showsProgress(d) {
 		r.unservedRounds = 0
@@ -185,14 +182,9 @@ func (r *Router) follows(rt *route, master string) bool {
 // pingRoute is one round's work on a route. While a race is on, each round enters one more follower.
 // Followers are pinged only while the master is silent, to learn whether anyone hears this proxy.
 func (r *Router) pingRoute(rt *route, isMaster bool) {
-	if rt.active != nil && rt.to.Name == r.relay.Master() {
-		r.relay.uplink.pingDelay = max(r.relay.uplink.pingDelay, rt.active.pingDelay(r.relay.now))
-	}
 	for _, l := range rt.links {
 		if l.countRound(isMaster || r.relay.connectivity.stalled) {
 			r.net.Send(l.id, &pb.Uplink{Ping: true})
-			l.pingsOut++
-			l.pingedAt = r.relay.now
 		}
 	}
 	rt.countRound(isMaster)

@@ -152,9 +152,6 @@ func (u *uplink) credit(now clock.Instant, d *pb.Downlink) {
 	u.terms.hear(now, d)
 	waited := time.Duration(d.WaitedMicros) * time.Microsecond
 	if d.Bulk {
-		if u.terms.shortQueue { // reads cost the master so little that most of their queue may be on the way there and back
-			waited = max(waited, (u.reads.age(now)-max(u.reads.quickest, u.pingDelay))/2)
-		}
 		u.reads.taken(now, int(d.Taken), waited, u.terms.shortQueue)
 	} else {
 		age := u.priority.age(now)

@@ -2,7 +2,6 @@ package relay
 
 import (
 	"slices"
-	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/core/share"
@@ -17,7 +16,6 @@ type uplink struct {
 	epoch     uint64
 	number    uint64 // rises with each that a relay makes
 	startedAt clock.Instant
-	pingDelay time.Duration // of the last ping to it, or more if the next has been out for longer; pings wait behind no calls
 	creditAt  clock.Instant // when the master last gave credit
 
 	isRenewalAwaited bool // one of keepAlives is of a client that awaitsRenewals
