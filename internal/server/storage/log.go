@@ -29,6 +29,8 @@ const (
 	// Zeros written ahead halve the time of a small sync, but double the bytes.
 	// When syncs average this much it is bytes that the disk is short of.
 	largeSync = 48 << 10
+	// A segment that has no zeros ahead grows by so much at a time, so that few small syncs must change its length.
+	growthStep = 128 << 10
 	// maxAppend keeps a frame's length well within its four bytes.
 	maxAppend = 1 << 30
 )
@@ -50,6 +52,7 @@ type Log struct {
 	file    vfs.File // the current segment
 	synced  int64    // synced <= written
 	written int64
+	length  int64  // the file has at least so many bytes
 	syncs   int64  // of this segment
 	buf     []byte // frames that belong at written
 	dirty   bool   // a caller's change awaits Sync
@@ -179,7 +182,7 @@ func (l *Log) record(c *change) error {
 }
 
 func (l *Log) write() error {
-	if _, err := l.file.WriteAt(l.buf, l.written); err != nil {
+	if _, err := l.file.WriteAt(l.withZerosAhead(), l.written); err != nil {
 		return err
 	}
 	l.written += int64(len(l.buf))
@@ -188,6 +191,17 @@ func (l *Log) write() error {
 		l.buf = nil
 	}
 	return nil
+}
+
+// withZerosAhead returns the buffer, and if that would lengthen a segment whose syncs are small, zeros up to the next growthStep.
+func (l *Log) withZerosAhead() []byte {
+	const fewSyncs = 64 // say nothing of their size
+	end := l.size()
+	if end <= l.length || l.syncs < fewSyncs || end >= min(l.syncs*growthStep/8, l.segmentSize) {
+		return l.buf
+	}
+	l.length = min(end-end%growthStep+growthStep, l.segmentSize)
+	return append(l.buf, make([]byte, l.length-end)...)
 }
 
 // commit makes the buffered frames durable. Given the next segment's file, it
@@ -208,6 +222,7 @@ func (l *Log) commit(next *nextSegment) error {
 	}
 	err = errors.Join(err, l.file.Close())
 	l.file, l.synced, l.written, l.syncs = next.File, next.synced, next.synced, 0
+	l.length = next.length
 	l.summary.segments = append(l.summary.segments, segmentSpan{id: l.summary.current().id + 1})
 	l.buffer(l.summary.segmentHeader())
 	return err

@@ -408,3 +408,28 @@ func FuzzSegment(f *testing.F) {
 		}
 	})
 }
+
+func TestSmallSyncsSeldomLengthenTheFirstSegment(t *testing.T) {
+	script, disk := newLogScript(5, 3000), newLogDisk()
+	options := func(disk *testDisk) Options {
+		opts := testOptions(disk)
+		opts.SegmentSize = 16 << 20
+		return opts
+	}
+	l := script.reopen(t, options(disk))
+	const syncs = 400
+	lengths := map[int64]bool{}
+	for range syncs {
+		check(script.append(l, len(script.now().Entries)))
+		check(l.Sync())
+		lengths[must(l.file.Stat()).Size()] = true
+	}
+	if len(lengths) > syncs/4 {
+		t.Errorf("%d of %d syncs lengthened the file", len(lengths), syncs)
+	}
+	last := l.summary.last
+	got := must(recoverLog(disk.mem.CrashClone(vfs.CrashCloneCfg{})))
+	if got.TornTail || got.BaseIndex+uint64(len(got.Entries)) != last {
+		t.Errorf("after a power cut it has %d entries of %d, and a torn tail: %v", len(got.Entries), last, got.TornTail)
+	}
+}

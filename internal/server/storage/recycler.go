@@ -47,6 +47,7 @@ type segmentRecycler struct {
 type nextSegment struct {
 	vfs.File
 	synced int64 // the frame that begins it, if it has one
+	length int64
 }
 
 // request hands over segments that recovery no longer needs, and says whether
@@ -159,8 +160,12 @@ func (r *segmentRecycler) openNext(zeroed bool) (*nextSegment, error) {
 	if err != nil {
 		return nil, err
 	}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
 	if !r.begins() { // mutant:S2-begin
-		return &nextSegment{File: file}, nil
+		return &nextSegment{File: file, length: info.Size()}, nil
 	}
 	if _, err = file.WriteAt(r.secret.tag(r.opened).begunFrame(), 0); err == nil {
 		err = file.SyncData()
@@ -168,7 +173,7 @@ func (r *segmentRecycler) openNext(zeroed bool) (*nextSegment, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &nextSegment{file, begunLen}, nil
+	return &nextSegment{file, begunLen, info.Size()}, nil
 }
 
 func (r *segmentRecycler) createBlank(zeroed bool) error {
