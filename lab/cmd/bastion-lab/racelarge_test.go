@@ -3,6 +3,7 @@ package main
 import (
 	"flag"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -38,25 +39,41 @@ groups:
       - {op: read,  on: f, rate: 1000}
       - {op: write, on: f, rate: 100}
       - {op: lock,  on: l, rate: 10, hold: 100ms}
-events:
-  - {at: 5s, do: kill_master, for: 3s}
-  - {at: 13s, do: pause_master, for: 2s}
 `
+
+const (
+	failovers = "events: [{at: 5s, do: kill_master, for: 3s}, {at: 13s, do: pause_master, for: 2s}]"
+	handovers = "events: [{at: 2s, do: stop_master, for: 1s}, {at: 8s, do: stop_master, for: 1s}, {at: 14s, do: stop_master, for: 1s}]"
+)
+
+// manyLinksLandmarks are reached only past 30 links, where a master uses more than its usual shards.
+var manyLinksLandmarks = []landmark{
+	{"a thread ran a sixth shard", "internal/server/workers/workers.go", "p.gate.RUnlock()", "shard >= 5"},
+}
 
 // A race ends its server, and the lab then fails the run.
 func TestLargeCellUnderTheRaceDetector(t *testing.T) {
-	patches := append(append(landmarkPatches(crowdedLandmarks), asIfLarge...), asIfCrowded...)
+	patches := slices.Concat(landmarkPatches(crowdedLandmarks), landmarkPatches(manyLinksLandmarks), asIfLarge, asIfCrowded)
 	if !*raceLarge {
 		overlay.Flag(t, repository, patches...)
 		t.Skip("the patches apply; make torture-test does the run")
 	}
 	t.Setenv("GOFLAGS", "-race")
-	program, dir := patched(t, patches...), t.TempDir()
-	t.Setenv("GOMAXPROCS", "8") // which makes five shards on any machine
-	out, status := lab(t, "run", write(t, []byte(racedWorkload)), "--bastion", program, "--replicas", "3", "--proxies", "3", "--keep", "--dir", dir)
-	logs := readLogs(t, filepath.Join(dir, "*", "*.log"))
-	if _, report, hasRace := strings.Cut(logs, "WARNING: DATA RACE"); hasRace || status != 0 {
-		t.Fatalf("exit status %d:\n%s\n%.4000s", status, out, report)
+	program := patched(t, patches...)
+	run := func(t *testing.T, threads string, landmarks []landmark, args ...string) {
+		t.Setenv("GOMAXPROCS", threads)
+		dir := t.TempDir()
+		out, status := lab(t, append([]string{"run", write(t, []byte(racedWorkload)), "--bastion", program, "--replicas", "3", "--keep", "--dir", dir}, args...)...)
+		logs := readLogs(t, filepath.Join(dir, "*", "*.log"))
+		if _, report, hasRace := strings.Cut(logs, "WARNING: DATA RACE"); hasRace || status != 0 {
+			t.Fatalf("exit status %d:\n%s\n%.4000s", status, out, report)
+		}
+		wantLandmarks(t, logs, landmarks)
 	}
-	wantLandmarks(t, logs, crowdedLandmarks)
+	t.Run("five shards, with failovers", func(t *testing.T) {
+		run(t, "8", crowdedLandmarks, "--proxies", "3", "--set", failovers)
+	})
+	t.Run("many links, with handovers", func(t *testing.T) {
+		run(t, "16", manyLinksLandmarks, "--packed", "--proxies", "42", "--set", handovers)
+	})
 }
