@@ -52,7 +52,8 @@ A large cell at half of that rate, with 8,000 sessions and the old rules forced 
   It first acted in quiet cells too. Three tests relied on every replica having each entry at once, and a quiet cell saves nothing, so it now waits for a run of close entries.
 - **Polls.** While an entry is in flight, reads have a poll of their own at most once a millisecond. Credit and renewals have one every 2 ms. That is no slower than it was from 10,000 sessions, and up to one commit slower in a smaller cell that is busy with writes.
 - **Turns.** A proxy takes them only once it has sent 16 batches more than its share of 16,000 a second. With no turns at all the large cell's write took 2.62 ms, not 2.99, for the same CPU. Those proxies were packed, and slept on Go's timers. Real ones were not timed.
-- **The cliff at `HasLightLoad`.** Work for the shards' threads gathers for 0.1 ms at that load, and for 1 ms at twice that, as do entries, whose installs stop the shards. The main job's load was 1,900 at the median and 5,400 at the p99, against a limit of 5,000. This was not timed by itself.
+- **The cliff at `HasLightLoad`.** Work for the shards' threads gathers for 0.1 ms at that load, and for 1 ms at twice that, as do entries, whose installs stop the shards. Entries and polls reach their old 2 ms at three times that, since each poll's answers take a write to every link. The main job's load was 1,900 at the median and 5,400 at the p99, against a limit of 5,000. This was not timed by itself.
+- **A follower that has an entry to plan yields to its log's writer first.** The way from the socket to the write took 0.09 ms, not 0.14, for no CPU.
 - **The first segment after a start has no zeros ahead,** so each sync also saved the file's length. In C that took 0.46 ms against 0.25 with one process, and 0.68 against 0.32 with five. It now grows by 128 KiB at a time. That matters to a cell for its first 16 MiB.
 
 ## What lost
@@ -64,6 +65,8 @@ A large cell at half of that rate, with 8,000 sessions and the old rules forced 
 | Early polls for near followers | -0.03 to +0.16 ms, for 0.1 to 0.2 of a core more |
 | A large master writes to sockets itself | 0.18 of a core less, and 0.55 ms longer |
 | The consensus stage and the coordinator write to sockets themselves, after giving up the lock | 0 to 0.14 of a core less, and 0.04 to 0.24 longer, in three runs |
+| Three entries in flight | 0.1 less in the wait for an entry, and as much more elsewhere |
+| The coordinator yields to the goroutine that writes to its peers, or hands it an entry before applying | nothing |
 | A link's reader also runs the master's pass | nothing |
 | Credit waits for another frame to its proxy | About a quarter fewer writes to links, and no CPU that could be measured. It would also delay the proxies' windows. |
 | `O_DIRECT` for the log, in C | 0.22 ms against 0.25 alone, and 0.32 against 0.32 among five |

@@ -193,7 +193,7 @@ func TestAChangeWaitsForAnEntryOnlyWhileTheLogIsBusy(t *testing.T) {
 
 func TestWorkGathersOnlyAsTheLoadGrows(t *testing.T) {
 	set := workerSet{runner: struct{ Runner }{}}
-	for load, want := range map[int64]time.Duration{0: 0, defaultLightLoad: 0, defaultLightLoad * 3 / 2: maxGap / 2, defaultLightLoad * 9: maxGap} {
+	for load, want := range map[int64]time.Duration{0: 0, defaultLightLoad: 0, defaultLightLoad * 2: maxGap / 2, defaultLightLoad * 9: maxGap} {
 		set.load.Store(load)
 		if gap := set.tick(); gap != want {
 			t.Errorf("under a load of %d the gap is %v, not %v", load, gap, want)

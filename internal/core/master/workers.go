@@ -30,7 +30,8 @@ import (
 const (
 	// These bound how long work gathers: see workerSet.gap. A thread takes about minWakeGap to wake and sleep again.
 	minWakeGap = 100 * time.Microsecond
-	maxGap     = time.Millisecond
+	maxWakeGap = time.Millisecond
+	maxGap     = 2 * maxWakeGap
 	// maxOwnSteps bounds those that the coordinator takes for a shard before it attends to the log.
 	maxOwnSteps = 32
 
@@ -74,7 +75,7 @@ type workerSet struct {
 	roomForReads atomic.Bool
 	isRunning    atomic.Bool
 	// gap is how long batches gather for a thread that has finished, and changes for an entry, whose install stops the shards.
-	// That saves wakings, and cache misses overlap. It is zero under a light load, and reaches maxGap at twice that.
+	// That saves wakings, and cache misses overlap. It is zero under a light load, and reaches maxGap at three times that.
 	gap atomic.Int64
 
 	load      atomic.Int64 // since the last Tick
@@ -94,6 +95,9 @@ func (m *Master) HasLightLoad() bool {
 	return max(int(set.load.Load()), set.lastLoad) < set.lightLoad && !set.isBehind
 }
 
+// Gap returns for how long the present load makes it worth letting work gather. It is zero under a light one.
+func (m *Master) Gap() time.Duration { return m.batcher.gap }
+
 // takesShardsSteps reports whether the coordinator should do so itself.
 func (m *Master) takesShardsSteps() bool { return m.workers.runner == nil || m.HasLightLoad() }
 
@@ -108,8 +112,8 @@ func (set *workerSet) configure(cfg Shards) {
 func (set *workerSet) tick() (gap time.Duration) {
 	set.lastLoad = int(set.load.Swap(0))
 	if set.runner != nil {
-		excess := min(max(set.lastLoad-defaultLightLoad, 0), defaultLightLoad)
-		gap = maxGap * time.Duration(excess) / defaultLightLoad
+		excess := min(max(set.lastLoad-defaultLightLoad, 0), 2*defaultLightLoad)
+		gap = maxGap * time.Duration(excess) / (2 * defaultLightLoad)
 	}
 	set.gap.Store(int64(gap))
 	return gap
@@ -117,7 +121,7 @@ func (set *workerSet) tick() (gap time.Duration) {
 
 // afterGap returns when threads that were woken at a given time may be woken again.
 func (set *workerSet) afterGap(t clock.Instant) clock.Instant {
-	return t.Add(max(time.Duration(set.gap.Load()), minWakeGap))
+	return t.Add(min(max(time.Duration(set.gap.Load()), minWakeGap), maxWakeGap))
 }
 
 // stop returns once the shards stand still. They keep the work that is left.

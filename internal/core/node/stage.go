@@ -60,6 +60,7 @@ type office struct {
 	isAnnounced bool   // to the proxies
 	wasRefused  bool   // the log had no room for its last entry
 
+	gap          time.Duration // see master.Gap
 	hasLightLoad bool
 
 	answers *master.Answers

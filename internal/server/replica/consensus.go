@@ -5,7 +5,9 @@ package replica
 // the step itself if the stage is free, and the goroutine is left with the deadlines and with what came meanwhile.
 
 import (
+	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/clock"
@@ -19,6 +21,7 @@ type stageLock struct {
 	mu     sync.Mutex
 	inputs chan input
 	wake   chan struct{} // says that an input was left behind
+	writes atomic.Uint64 // how many the log's writer has been given
 
 	// The lock guards these.
 	alarm    alarm
@@ -64,7 +67,11 @@ func (r *Replica) runInConsensus(in input) bool {
 	}
 	if r.stage.mu.TryLock() {
 		defer crashOnPanic()
+		writes := r.stage.writes.Load()
 		if r.stepConsensus() {
+			if r.stage.writes.Load() != writes {
+				runtime.Gosched() // the log's writer is next on this thread, and a commit waits for it
+			}
 			r.inputs.runPassIfShort()
 		}
 	}

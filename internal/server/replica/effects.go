@@ -17,9 +17,14 @@ type effects struct{ r *Replica }
 func (e effects) ToPeer(m *pb.PeerMessage) {
 	e.r.peers.send(m, e.r.consensus.IsMember(m.To, m.ToId), e.r.stage.passedAt)
 }
-func (e effects) Write(w consensus.Write) { e.r.writer.writes <- w }
-func (e effects) Notice(text string)      { e.r.cfg.Logger.Info(text) }
-func (e effects) Warn(text string)        { e.r.cfg.Logger.Error(text) }
+
+func (e effects) Write(w consensus.Write) {
+	e.r.stage.writes.Add(1)
+	e.r.writer.writes <- w
+}
+
+func (e effects) Notice(text string) { e.r.cfg.Logger.Info(text) }
+func (e effects) Warn(text string)   { e.r.cfg.Logger.Error(text) }
 
 func (e effects) ToProxy(link master.LinkID, d *pb.Downlink) {
 	w := &e.r.toProxies[int(link)%len(e.r.toProxies)]
