@@ -18,59 +18,94 @@ const (
 
 // An ephemeralSet is the paths of a session's files. The zero ephemeralSet is empty.
 type ephemeralSet struct {
+	only [1]string      // most sessions have no other, and it takes no object of its own
+	list *ephemeralList // in place of that, once there have been two
+}
+
+type ephemeralList struct {
 	few  []string              // in order
 	many *btree.BTreeG[string] // in place of that, once they have been over maxEphemerals
 }
 
-func (e *ephemeralSet) len() int {
-	if e.many != nil {
-		return e.many.Len()
+// parts returns the paths, which are in one or the other.
+func (e *ephemeralSet) parts() (few []string, many *btree.BTreeG[string]) {
+	switch {
+	case e.list != nil:
+		return e.list.few, e.list.many
+	case e.only[0] != "":
+		return e.only[:], nil
 	}
-	return len(e.few)
+	return nil, nil
+}
+
+func (e *ephemeralSet) len() int {
+	few, many := e.parts()
+	if many != nil {
+		return many.Len()
+	}
+	return len(few)
 }
 
 // add takes a path that is absent.
 func (e *ephemeralSet) add(path string) {
-	if len(e.few) == maxEphemerals {
-		e.many = btree.NewOrderedG[string](32)
-		for _, earlier := range e.few {
-			e.many.ReplaceOrInsert(earlier)
+	if e.list == nil {
+		if e.only[0] == "" {
+			e.only[0] = path
+			return
 		}
-		e.few = nil
+		*e = ephemeralSet{list: &ephemeralList{few: []string{e.only[0]}}}
 	}
-	if e.many != nil {
-		e.many.ReplaceOrInsert(path)
-		return
-	}
-	i, _ := slices.BinarySearch(e.few, path)
-	e.few = slices.Insert(e.few, i, path)
+	e.list.add(path)
 }
 
 func (e *ephemeralSet) remove(path string) {
-	if e.many != nil {
-		e.many.Delete(path)
-		if e.many.Len() == 0 {
-			e.many = nil
+	if e.list != nil {
+		e.list.remove(path)
+	}
+	if e.only[0] == path || e.len() == 0 {
+		*e = ephemeralSet{}
+	}
+}
+
+func (l *ephemeralList) add(path string) {
+	if len(l.few) == maxEphemerals {
+		l.many = btree.NewOrderedG[string](32)
+		for _, earlier := range l.few {
+			l.many.ReplaceOrInsert(earlier)
 		}
-	} else if i, ok := slices.BinarySearch(e.few, path); ok {
-		e.few = shrink(slices.Delete(e.few, i, i+1))
+		l.few = nil
+	}
+	if l.many != nil {
+		l.many.ReplaceOrInsert(path)
+		return
+	}
+	i, _ := slices.BinarySearch(l.few, path)
+	l.few = slices.Insert(l.few, i, path)
+}
+
+func (l *ephemeralList) remove(path string) {
+	if l.many != nil {
+		l.many.Delete(path)
+	} else if i, ok := slices.BinarySearch(l.few, path); ok {
+		l.few = shrink(slices.Delete(l.few, i, i+1))
 	}
 }
 
 // from yields, in order, the paths that do not sort before a string.
 func (e *ephemeralSet) from(first string) iter.Seq[string] {
-	if e.many != nil {
-		return func(yield func(string) bool) { e.many.AscendGreaterOrEqual(first, yield) }
+	few, many := e.parts()
+	if many != nil {
+		return func(yield func(string) bool) { many.AscendGreaterOrEqual(first, yield) }
 	}
-	i, _ := slices.BinarySearch(e.few, first)
-	return slices.Values(e.few[i:])
+	i, _ := slices.BinarySearch(few, first)
+	return slices.Values(few[i:])
 }
 
 // nextToGo yields the paths that the next step of the session's end removes. The last come first, so that the list need not be moved.
 func (e *ephemeralSet) nextToGo(yield func(string) bool) {
-	step := e.few
-	if e.many != nil {
-		e.many.Descend(func(path string) bool {
+	step, many := e.parts()
+	if many != nil {
+		many.Descend(func(path string) bool {
 			step = append(step, path)
 			return len(step) < maxEphemerals
 		})

@@ -12,9 +12,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
-	"strings"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/tallowmere/bastion/internal/pb"
 )
@@ -255,8 +252,12 @@ func (l *interestLoader) makeTopics() {
 	topics := newPagedList[topic](len(kept))
 	l.topics.bySlot = topics
 	l.parallel.each(len(kept), topicsPerJob, func(t int) {
-		name := strings.Clone(l.names[kept[t]])
-		*topics.at(int32(t)) = topic{name: name, sessions: make([]int32, counts[kept[t]]), nameHash: xxhash.Sum64String(name)}
+		one, count := newTopic(l.names[kept[t]]), int(counts[kept[t]])
+		if count > cap(one.sessions) {
+			one.sessions = make([]int32, count)
+		}
+		one.sessions = one.sessions[:count]
+		*topics.at(int32(t)) = one
 	})
 	l.restoreAliases(counts, slots)
 	hashes := l.topics.byName.hashNames(topics.len, func(t int) string { return topics.at(int32(t)).name }, l.parallel)

@@ -132,8 +132,14 @@ func (st *SessionTable) remember(sess *Session, lane uint32, r *pb.Reply) {
 
 // setLane first adds unused lanes until there is that one.
 func (st *SessionTable) setLane(sess *Session, i int, r *pb.Reply) {
+	if sess.lanes == nil {
+		sess.lanes = sess.firstLane[:0]
+	}
 	for len(sess.lanes) <= i {
 		sess.lanes = append(sess.lanes, lane{whole: unusedLane})
+		if len(sess.lanes) == 2 {
+			clear(sess.firstLane[:]) // or it would keep its reply alive
+		}
 	}
 	sess.countText(sess.lanes[i].reply(), -1)
 	sess.countText(r, +1)

@@ -270,11 +270,13 @@ func (p *WritePrefetcher) addParents(s *View, paths []string) {
 func (p *WritePrefetcher) forEnds(s *View, ending []*Session) {
 	for _, sess := range ending {
 		prefetch.Slice(few(sess.interests))
-		prefetch.Slice(few(sess.ephemerals.few))
+		paths, _ := sess.ephemerals.parts()
+		prefetch.Slice(few(paths))
 		prefetch.Slice(few(sess.lanes))
 	}
 	for _, sess := range ending {
-		p.paths = append(p.paths, few(sess.ephemerals.few)...)
+		paths, _ := sess.ephemerals.parts()
+		p.paths = append(p.paths, few(paths)...)
 	}
 	prefetchStrings(p.paths)
 	p.addParents(s, p.paths)

@@ -56,6 +56,7 @@ type Session struct {
 	change    uint32          // see changeSet.markSession
 
 	lanes      []lane
+	firstLane  [1]lane // room for those until there are two, since the collector pays for each object
 	ephemerals ephemeralSet
 	claims     sessionClaims
 }

@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"slices"
+	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -26,6 +27,17 @@ type topic struct {
 	alias    uint64  // in the interest log, or 0: see interestpage.go
 	slotsSum uint64  // of their slotSums
 	nameHash uint64  // as checksums have it
+}
+
+// newTopic returns one with no sessions. Most never have more than a few, and room for those is in one object with a copy of the name.
+// That halves the collector's work for them, and saves a visit to memory.
+func newTopic(name string) topic {
+	const word, leastRoom, wordsPerSize = 4, 2, 4
+	nameWords := (len(name) + word - 1) / word
+	words := make([]int32, (nameWords+leastRoom+wordsPerSize-1)/wordsPerSize*wordsPerSize)
+	own := unsafe.Slice((*byte)(unsafe.Pointer(&words[0])), len(name))
+	copy(own, name)
+	return topic{name: asString(own), sessions: words[nameWords:nameWords], nameHash: xxhash.Sum64String(name)}
 }
 
 // An interest is one session's permission to cache one name.
@@ -78,7 +90,7 @@ func (ts *topicSet) add(name string) (t int32) {
 	} else {
 		t = ts.bySlot.grow()
 	}
-	*ts.bySlot.at(t) = topic{name: name, nameHash: xxhash.Sum64String(name)}
+	*ts.bySlot.at(t) = newTopic(name)
 	ts.byName.add(ts.byName.hashName(name), t)
 	return t
 }
