@@ -32,6 +32,7 @@ var coreImports = map[string][]string{
 	"state":   {"flat", "share"},
 	"master":  {"feed", "flat", "share", "state", "stats", "wide", "link", "lease", "shard", "slow"},
 	"feed":    {"share"},
+	"link":    {"share"},
 	"lease":   {"share", "state", "link"},
 	"shard":   {"share", "state", "link", "lease"},
 	"node":    {"state", "master", "slow", "consensus"},
