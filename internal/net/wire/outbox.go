@@ -48,6 +48,9 @@ func (o *Outbox) Take() Outbox {
 	return taken
 }
 
+// Len returns to how many connections Flush will write.
+func (o *Outbox) Len() int { return len(o.conns) }
+
 // Empty reports whether Flush has nothing to do.
 func (o *Outbox) Empty() bool { return len(o.conns) == 0 }
 

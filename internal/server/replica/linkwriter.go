@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/net/wire"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/prefetch"
@@ -53,17 +54,17 @@ func (r *Replica) flushLinks(isLarge, isPressed bool) {
 		switch w := &r.toProxies[i]; {
 		case !w.queueAdded():
 		case isLarge:
-			r.aside.Go(w.run)
+			r.aside.Go(func() { w.run(&r.writePace) })
 		case isPressed:
 			started = append(started, w)
 		default:
-			w.run()
+			w.run(nil)
 		}
 	}
 	if len(started) > 0 {
 		r.aside.Go(func() {
 			for _, w := range started {
-				w.run()
+				w.run(nil)
 			}
 		})
 	}
@@ -85,7 +86,8 @@ func (w *linkWriter) queueAdded() (mustRun bool) {
 	return !wasRunning
 }
 
-func (w *linkWriter) run() {
+// run rests between its writes if it is given a pace.
+func (w *linkWriter) run(pace *linkPace) {
 	for queued := w.take(); len(queued) > 0; queued = w.take() {
 		began := time.Now()
 		for i, d := range queued {
@@ -94,9 +96,13 @@ func (w *linkWriter) run() {
 			}
 			w.send(d)
 		}
+		writes := w.out.Len()
 		w.out.Flush()
 		clear(queued)
 		w.busy.Add(int64(time.Since(began)))
+		if pace != nil {
+			time.Sleep(pace.restAfter(clock.Now(), writes))
+		}
 	}
 }
 
