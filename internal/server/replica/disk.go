@@ -74,18 +74,19 @@ func (r *Replica) writeStore() {
 
 // fetch reports through the urgent queue: the reads that wait have had their turn once.
 func (r *Replica) fetch(f *node.Fetch) {
-	files := f.Files
-	if !f.IsScrub() { // that must find whatever a search would meet
+	files, get := f.Files, r.disk.store.GetNeighbours
+	if !f.IsScrub() { // that must find a record that the tables have lost, though its value is in its place
+		get = r.disk.store.GetAll
 		files = slices.DeleteFunc(slices.Clone(files), func(file *state.Fetch) bool { return file.Try(r.disk.store.ReadPlaced) })
 	}
-	if err := r.disk.search(files); err != nil {
+	if err := search(files, get); err != nil {
 		r.stop(fmt.Errorf("cannot read the store in %s: %w", r.cfg.Dir, err))
 		return
 	}
 	r.inputs.postUrgent(func(now clock.Instant) { r.node.Fetched(now, f) })
 }
 
-func (d *disk) search(files []*state.Fetch) error {
+func search(files []*state.Fetch, get func(keys []string) ([][]byte, error)) error {
 	if len(files) == 0 {
 		return nil
 	}
@@ -93,7 +94,7 @@ func (d *disk) search(files []*state.Fetch) error {
 	for i, file := range files {
 		keys[i] = file.Key()
 	}
-	found, err := d.store.GetAll(keys)
+	found, err := get(keys)
 	for i, value := range found {
 		files[i].SetFound(value)
 	}

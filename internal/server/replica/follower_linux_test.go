@@ -327,6 +327,20 @@ func BenchmarkFollower(b *testing.B) {
 		}
 		return found, 0
 	})
+	for name, get := range map[string]func([]string) ([][]byte, error){"scrub": f.store.GetNeighbours, "scrub-by-filters": f.store.GetAll} {
+		f.phase(name, func() (int, time.Duration) {
+			const steps = 2000
+			for range steps {
+				var keys []string
+				for _, file := range f.state.Contents.Scrub(256 << 10) {
+					keys = append(keys, file.Key())
+				}
+				_, err := get(keys)
+				f.check(err)
+			}
+			return steps, 0
+		})
+	}
 	f.phase("files", func() (int, time.Duration) {
 		f.check(f.store.CheckFiles(context.Background(), func() {}))
 		return files, 0

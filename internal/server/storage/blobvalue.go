@@ -5,6 +5,7 @@ package storage
 // memory that is used again, from the file as Pebble has it open. journal/follower-cpu.md has the measurements.
 
 import (
+	"bytes"
 	"slices"
 	"strconv"
 	"strings"
@@ -34,7 +35,7 @@ func (fs lendingFS) Open(path string, opts ...vfs.OpenOption) (vfs.File, error) 
 	if err != nil || !isBlob {
 		return file, err
 	}
-	b := &lentBlob{File: file, lent: fs.lent}
+	b := &lentBlob{File: file, fd: file.Fd(), lent: fs.lent}
 	b.id, _ = strconv.ParseUint(number, 10, 64) // Pebble has made the name
 	b.blocks = sync.OnceValues(b.readIndex)
 	fs.lent.LoadOrStore(b.id, b)
@@ -44,6 +45,7 @@ func (fs lendingFS) Open(path string, opts ...vfs.OpenOption) (vfs.File, error) 
 type lentBlob struct {
 	vfs.File
 	id     uint64
+	fd     uintptr
 	lent   *sync.Map
 	blocks func() ([]block.Handle, error)
 
@@ -74,7 +76,7 @@ func (b *lentBlob) readIfCached(p []byte, offset int64) bool {
 		return false
 	}
 	defer b.use.RUnlock()
-	return !b.isClosed && pagecache.ReadIfCached(b.Fd(), p, offset)
+	return !b.isClosed && pagecache.ReadIfCached(b.fd, p, offset)
 }
 
 func (b *lentBlob) blockAt(id blob.BlockID) (at block.Handle, ok bool) {
@@ -121,10 +123,24 @@ type valueBlock struct {
 	values colblk.RawBytes
 }
 
+// A finder moves an iterator to a key, and reports whether that is there.
+type finder func(iter *pebble.Iterator, key []byte) bool
+
+// findAnywhere asks the filter of every level.
+func findAnywhere(iter *pebble.Iterator, key []byte) bool { return iter.SeekPrefixGE(key) }
+
+// findNext reads a block of every level for the first key, and then little for those that follow it closely.
+func findNext(iter *pebble.Iterator, key []byte) bool {
+	if iter.Valid() && iter.Next() && bytes.Equal(iter.Key(), key) {
+		return true
+	}
+	return iter.Error() == nil && iter.SeekGE(key) && bytes.Equal(iter.Key(), key)
+}
+
 // get returns a record's value or nil, which is good until it or the iterator is next used.
-func (r *valueReader) get(iter *pebble.Iterator, lent *sync.Map, key string) ([]byte, error) {
+func (r *valueReader) get(iter *pebble.Iterator, lent *sync.Map, key string, find finder) ([]byte, error) {
 	r.key = append(append(r.key[:0], recordPrefix), key...)
-	if !iter.SeekPrefixGE(r.key) {
+	if !find(iter, r.key) {
 		return nil, iter.Error()
 	}
 	return r.value(iter, lent)

@@ -21,5 +21,5 @@ func (v *View) Get(key string) ([]byte, error) {
 	if v.db.reclaimer.evictions.Load() != v.evictions {
 		return nil, ErrViewTooOld
 	}
-	return v.values.get(v.iter, &v.db.lentBlobs, key)
+	return v.values.get(v.iter, &v.db.lentBlobs, key, findAnywhere)
 }

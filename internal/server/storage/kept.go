@@ -49,7 +49,7 @@ func (s *Store) Refill(key string, value []byte) error {
 	}
 	db.committing.Lock() // a save that came between our read and our commit would be undone
 	defer db.committing.Unlock()
-	old, err := db.getAll([]string{key})
+	old, err := db.getAll([]string{key}, findAnywhere)
 	if err != nil || old[0] == nil || len(old[0]) > 0 { // mutant:S6-Refill
 		return err
 	}

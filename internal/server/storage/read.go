@@ -17,13 +17,18 @@ func (s *Store) Get(key string) ([]byte, error) {
 }
 
 // GetAll is Get for several keys, each of which then takes less time.
-func (s *Store) GetAll(keys []string) ([][]byte, error) {
+func (s *Store) GetAll(keys []string) ([][]byte, error) { return s.getAll(keys, findAnywhere) }
+
+// GetNeighbours is GetAll, and is quicker if few other keys lie between these.
+func (s *Store) GetNeighbours(keys []string) ([][]byte, error) { return s.getAll(keys, findNext) }
+
+func (s *Store) getAll(keys []string, find finder) ([][]byte, error) {
 	for {
 		db, err := s.beginGet()
 		if err != nil {
 			return nil, err
 		}
-		values, err := db.getAll(keys)
+		values, err := db.getAll(keys, find)
 		if db.gets.Done(); err == nil || db == s.current() {
 			return values, err
 		}
@@ -43,7 +48,7 @@ func (s *Store) beginGet() (*database, error) {
 var valueReaders = sync.Pool{New: func() any { return new(valueReader) }}
 
 // getAll reads in key order, so that it opens each table once.
-func (db *database) getAll(keys []string) ([][]byte, error) {
+func (db *database) getAll(keys []string, find finder) ([][]byte, error) {
 	order := make([]int, len(keys))
 	for i := range order {
 		order[i] = i
@@ -58,7 +63,7 @@ func (db *database) getAll(keys []string) ([][]byte, error) {
 	values := make([][]byte, len(keys))
 	for _, i := range order {
 		var value []byte
-		if value, err = reader.get(iter, &db.lentBlobs, keys[i]); err != nil {
+		if value, err = reader.get(iter, &db.lentBlobs, keys[i], find); err != nil {
 			break
 		}
 		values[i] = bytes.Clone(value)

@@ -46,8 +46,8 @@ func TestGetAllKeepsTheOrderOfItsKeys(t *testing.T) {
 		for i := range 700 {
 			keys = append(keys, fmt.Sprint(i*37%350))
 		}
-		for i, got := range must(s.GetAll(keys)) {
-			if !bytes.Equal(got, want[keys[i]]) {
+		for i, got := range append(must(s.GetAll(keys)), must(s.GetNeighbours(keys))...) {
+			if i %= len(keys); !bytes.Equal(got, want[keys[i]]) {
 				t.Fatalf("after save %d, key %s has %d bytes, and not those that were saved", index+1, keys[i], len(got))
 			}
 		}
@@ -143,6 +143,14 @@ func TestRangesHaveEachRecordOnceAndNoneHasMost(t *testing.T) {
 func TestDamagedValueIsFoundByEveryKindOfRead(t *testing.T) {
 	for how, read := range map[string]func(*Store) error{
 		"ScanRange": func(s *Store) error { return s.ScanRange(Range{}, newCollector().visit) },
+		"GetNeighbours": func(s *Store) error {
+			var keys []string
+			for i := 200; i < stripedRecords; i++ {
+				keys = append(keys, fmt.Sprintf("z%05d", i))
+			}
+			_, err := s.GetNeighbours(keys)
+			return err
+		},
 		"Get": func(s *Store) (err error) {
 			for i := 200; i < stripedRecords && err == nil; i++ {
 				_, err = s.Get(fmt.Sprintf("z%05d", i))
