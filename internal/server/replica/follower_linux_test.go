@@ -22,6 +22,7 @@ import (
 	"github.com/tallowmere/bastion/internal/core/state"
 	"github.com/tallowmere/bastion/internal/pb"
 	"github.com/tallowmere/bastion/internal/server/history"
+	"github.com/tallowmere/bastion/internal/server/loader"
 	"github.com/tallowmere/bastion/internal/server/storage"
 	"github.com/tallowmere/bastion/internal/server/tuning"
 )
@@ -295,7 +296,7 @@ func (f *follower) phase(name string, work func() (int, time.Duration)) {
 }
 
 // BenchmarkFollower gives all the process's CPU for a job's bulk load, for its overwrites in real time, for reads of the
-// store, and for one check of that. It has no log, consensus or sockets. Run it with -benchtime 1x.
+// store, for a load of that, and for one check. It has no log, consensus or sockets. Run it with -benchtime 1x.
 func BenchmarkFollower(b *testing.B) {
 	tuning.Start(b.Context(), tuning.Replica)
 	f, sets := startFollower(b), jobs[*followedJob]
@@ -306,6 +307,7 @@ func BenchmarkFollower(b *testing.B) {
 		return files, 0
 	})
 	f.phase("overwrite", func() (int, time.Duration) { return f.overwrite(m, sets) })
+	f.finishSave()
 	f.phase("get", func() (int, time.Duration) {
 		const fetches, tries = 3000, 64
 		found := 0
@@ -341,6 +343,10 @@ func BenchmarkFollower(b *testing.B) {
 			return steps, 0
 		})
 	}
+	f.phase("restart", func() (int, time.Duration) {
+		f.check(loader.FromStore(state.New(), f.store))
+		return files, 0
+	})
 	f.phase("files", func() (int, time.Duration) {
 		f.check(f.store.CheckFiles(context.Background(), func() {}))
 		return files, 0
