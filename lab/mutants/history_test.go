@@ -24,6 +24,7 @@ var undoMutants = []mutant{
 	{"H1", "a later version is given in place of one that was trimmed", undoTrimmed, edit("H1-version", ", max(n.Generation, n.ACLGeneration) > revision", "")},
 	{"H1", "a subtree is reverted though some of its events were trimmed", undoTrimmed, never("H1-revert-trimmed")},
 	{"H1", "what a crowded directory has lost is not shown", catcher{"history", "TestGatheredTrimsTellOfEveryRecordAndSpareTheNeighboursOfFew"}, skip("H1-gathered")},
+	{"H1", "only the first event that a crowded directory has lost is shown", catcher{"history", "TestGatheredTrimsTellOfEveryRecordAndSpareTheNeighboursOfFew"}, skip("H1-joined")},
 	{"H1", "a quiet subtree is trimmed with a busy one", catcher{"history", "TestABusySubtreeDoesNotPushOutAQuietOnesPast"}, edit("H1-fair", " && r.leaf.isOver()", "")},
 	{"H1", "a flood makes a hole in every path's history", undoFlood, never("H1-thin")},
 	{"H1", "what a flood has lost is not shown", undoFlood, skip("H1-thinned")},

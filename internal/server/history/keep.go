@@ -114,7 +114,7 @@ func (k *keeper) swap(ctx context.Context, fresh []*segment, old ...*segment) er
 	return ctx.Err()
 }
 
-// rewrite puts one segment in place of some neighbours. It leaves out what has been purged, and the records that it is told to drop.
+// rewrite puts one segment in place of some neighbours. It leaves out what has been purged, and the records that it is told to drop, if any.
 func (k *keeper) rewrite(ctx context.Context, old []*segment, drops func(*record) bool) error {
 	purges := k.snapshot().purges
 	isCounted := slices.ContainsFunc(old, func(s *segment) bool { return k.counted[s.id] })
@@ -165,17 +165,9 @@ func (k *keeper) sift(f segmentFile, w *segmentWriter, drops func(*record) bool,
 	defer dropped.finish()
 	err = f.eachBlock(anyBlock, func(b *block, records []record) error {
 		w.setTimes(b.Oldest, b.Newest)
-		k.usage.findLeaves(records)
-		kept := 0
-		for i := range records {
-			if r := &records[i]; drops(r) {
-				dropped.add(r)
-			} else {
-				records[kept] = *r
-				kept++
-			}
+		if drops != nil {
+			records = k.without(drops, records, dropped)
 		}
-		records = records[:kept]
 		err := b.loadContents(f, records)
 		for i := 0; i < len(records) && err == nil; i++ {
 			err = keep(&records[i])
@@ -186,7 +178,19 @@ func (k *keeper) sift(f segmentFile, w *segmentWriter, drops func(*record) bool,
 	return err
 }
 
-func dropsNone(*record) bool { return false }
+// without returns the records that are not dropped, in the same memory.
+func (k *keeper) without(drops func(*record) bool, records []record, dropped *trimGatherer) []record {
+	k.usage.findLeaves(records)
+	kept := records[:0]
+	for i := range records {
+		if r := &records[i]; drops(r) {
+			dropped.add(r)
+		} else {
+			kept = append(kept, *r)
+		}
+	}
+	return kept
+}
 
 // obey takes the contents out of a record if they have been purged, and their checksum, from which a short secret could be guessed.
 func obey(purges []purge, r *record) error {
@@ -208,7 +212,7 @@ func (k *keeper) erase(ctx context.Context) error {
 		unchecked := files.purges[min(k.checked[s.id], len(files.purges)):]
 		isAffected, err := k.isAffected(s, unchecked)
 		if err == nil && isAffected {
-			err = k.rewrite(ctx, []*segment{s}, dropsNone)
+			err = k.rewrite(ctx, []*segment{s}, nil)
 		} else if err == nil {
 			k.checked[s.id] = len(files.purges)
 		}
@@ -431,7 +435,7 @@ func (k *keeper) mergeSome(ctx context.Context) (hasMerged bool, _ error) {
 	for segments := k.snapshot().finished(); len(segments) > 0; {
 		n := k.mergeable(segments)
 		if s := segments[0]; n > 1 || int64(len(s.blocks)) > 8+s.size()/(8<<10) {
-			if err := k.rewrite(ctx, segments[:n], dropsNone); err != nil {
+			if err := k.rewrite(ctx, segments[:n], nil); err != nil {
 				return hasMerged, err
 			}
 			hasMerged = true

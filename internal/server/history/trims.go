@@ -60,18 +60,62 @@ func trimOf(r *record) trim {
 }
 
 // A trimGatherer adds many records to a set. It fits them first, since most would have an entry only to be joined.
+// Once they are sure to be over the limit, it joins a crowded directory's at once, which spares an entry for each file of a bulk load.
 type trimGatherer struct {
 	set   trimSet
 	limit int // bytes
 	added trimList
+
+	seen    [1 << 10]uint64 // a bit for each path's hash, so a path whose bit is clear is a new one
+	room    int             // the limit, less the bytes of the set and of the new paths
+	dirs    map[string]*gatheredDir
+	lastDir *gatheredDir
 }
 
+type gatheredDir struct {
+	path   string
+	files  int // new paths
+	joined int // the place among those added of the entry for its other files, plus one, or zero
+}
+
+// crowdedDir is how many of a directory's files have entries before it counts as crowded.
+const crowdedDir = 32
+
 func newTrimGatherer(set trimSet, limit int) *trimGatherer {
-	return &trimGatherer{set: set, limit: max(limit, trimSummaryBytes)}
+	limit = max(limit, trimSummaryBytes)
+	return &trimGatherer{set: set, limit: limit, room: limit - set.bytes(), dirs: map[string]*gatheredDir{}, lastDir: &gatheredDir{}}
 }
 
 // add keeps the record's path until finish.
-func (g *trimGatherer) add(r *record) { g.added = append(g.added, trimOf(r)) }
+func (g *trimGatherer) add(r *record) {
+	t, dir := trimOf(r), g.dirOf(r.path)
+	switch isJoined := g.room < 0 && dir.files >= crowdedDir && !r.reachesBelow(); {
+	case isJoined && dir.joined > 0:
+		joined := &g.added[dir.joined-1]
+		joined.revisions = joined.union(t.revisions) // mutant:H1-joined
+	case isJoined:
+		g.added = append(g.added, trim{trimmed{dir.path, pb.HistoryBlock_Trim_CHILDREN}, t.revisions})
+		dir.joined = len(g.added)
+	default:
+		g.added = append(g.added, t)
+		hash := uint64(keyOf(r.path))
+		if word, bit := &g.seen[hash/64%uint64(len(g.seen))], uint64(1)<<(hash%64); *word&bit == 0 {
+			*word |= bit
+			dir.files++
+			g.room -= trimOverhead + len(r.path)
+		}
+	}
+}
+
+func (g *trimGatherer) dirOf(path string) *gatheredDir {
+	if parent := parentOf(path); parent != g.lastDir.path {
+		if g.lastDir = g.dirs[parent]; g.lastDir == nil {
+			g.lastDir = &gatheredDir{path: parent}
+			g.dirs[parent] = g.lastDir
+		}
+	}
+	return g.lastDir
+}
 
 func (g *trimGatherer) finish() {
 	g.set.fitWith(g.added, g.limit) // mutant:H1-gathered
