@@ -29,7 +29,7 @@ const (
 	// checkPause follows each read of 256 KiB, and each checkStep of adding up records. At full speed
 	// a check would queue ahead of the log's syncs, and take a whole core for seconds.
 	checkPause = 8 * time.Millisecond
-	checkStep  = checkPause / 2
+	checkStep  = checkPause / 4
 )
 
 // keepCheckingStore stops the replica if it finds the store damaged, or the log or a label of a sole voter.
