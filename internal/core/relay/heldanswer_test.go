@@ -51,10 +51,13 @@ func TestHeldAnswerGoesOnceWithItsClientsRenewal(t *testing.T) {
 }
 
 func TestReadOfTheNameFetchesAHeldAnswerAndSparesTheMaster(t *testing.T) {
-	eachHeld(t, func(_ *testing.T, f *fleet) {
+	eachHeld(t, func(t *testing.T, f *fleet) {
 		f.send(lastHeld, &pb.ClientFrame{Receipt: true, ReadsFromPolls: true})
 		f.read(lastHeld, "/f")
 		f.wantHeard(lastHeld, "cache 11, error")
+		if n := f.Stats().Errors[pb.Code_OVERLOADED]; n > 0 {
+			t.Errorf("operators are shown %d refusals for overload", n)
+		}
 		f.wantAsked()
 		f.sendTheRest()
 		f.wantHeard(lastHeld, "")
