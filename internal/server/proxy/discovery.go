@@ -113,7 +113,7 @@ func (p *Proxy) linkTo(replicas []*pb.Address) {
 	if !slices.EqualFunc(p.replicas, replicas, func(a, b *pb.Address) bool { return a.Addr == b.Addr }) {
 		news := &pb.ServerFrame{Replicas: replicas}
 		for _, conn := range p.clients {
-			p.out.others.Send(conn, news, true) // only replies and the end of a session may go in fragments
+			p.out.Send(conn, news, true) // only replies and the end of a session may go in fragments
 		}
 	}
 	p.replicas = replicas

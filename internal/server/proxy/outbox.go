@@ -38,14 +38,6 @@ type clientFrame struct {
 	urgent bool
 }
 
-// clientWrites are the connections that a step has given something to write, by how long that may wait.
-// Each kind is few or many by itself, so a few invalidations are never left to a worker for the sake of the rest.
-type clientWrites struct {
-	invalidations wire.Outbox // a change waits for each, and then for its acknowledgement
-	others        wire.Outbox
-	renewals      wire.Outbox // they come by the hundred, and well before they are needed
-}
-
 // queueFrames queues what the relay has sent to clients, in order. It is used under p.mu.
 func (p *Proxy) queueFrames() {
 	frames := p.unqueued
@@ -64,13 +56,11 @@ func (p *Proxy) queueFrames() {
 		}
 		switch {
 		case f.frame.Renewal != nil:
-			p.out.renewals.Send(f.conn, f.frame, f.urgent)
-		case len(f.frame.Invalidations) > 0:
-			p.out.invalidations.Send(f.conn, f.frame, f.urgent)
+			p.renewals.Send(f.conn, f.frame, f.urgent)
 		case len(f.frame.Replies) > 0 && f.frame.Replies[0].IsRead():
-			p.pacer.Send(&p.out.others, f.conn, f.frame)
+			p.pacer.Send(&p.out, f.conn, f.frame)
 		default:
-			p.out.others.Send(f.conn, f.frame, f.urgent)
+			p.out.Send(f.conn, f.frame, f.urgent)
 		}
 	}
 	p.unqueued = slices.Delete(frames, 0, len(frames))
