@@ -1,13 +1,13 @@
 package pb
 
-// The generated decoders allocate each message by itself, and for a call that is half of their time.
-// These give the usual messages memory that is at hand, and leave every field's value to the generated code.
+// The generated decoders allocate each message by itself, and those were a sixth of a busy replica's garbage.
+// These give the usual messages memory that is used again, and leave every field's value to the generated code.
 // They rest on the rule that decoding merges: a message may be decoded some fields at a time, and into a part that is there already.
 // So they give just what UnmarshalVT gives, for any bytes.
 
 import "google.golang.org/protobuf/encoding/protowire"
 
-// The numbers of the fields that lead to the parts which are allocated here.
+// The numbers of the fields that lead to those messages.
 const (
 	changeTxnField           = 2
 	txnOpsField              = 1
