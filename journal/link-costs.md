@@ -1,7 +1,7 @@
 # What links, and memory, cost a busy master
 
 **In short.** Reading and writing links, allocating and collecting were [a third of the master](master-waits.md#what-remains) in a region's burst. We aimed to halve that, and **missed.**
-Using memory again takes a sixth or so off the bytes that a change allocates, and little else. Letting a busy master's answers gather takes a third off its writers.
+Using memory again takes about a fifth off the bytes that a change allocates, and little else. Letting a busy master's answers gather takes a third off its writers.
 What remains is system calls, wakings, and lines of memory that pass from one core to another.
 
 ## The floor, and how we measured
@@ -12,7 +12,7 @@ Every figure is from four cores of a machine with a load average of 60 to 120 (A
 36,000 sessions and 250,000 files. Every answer was checked, and none was wrong. The drivers were late.
 
 **Runs in turn could show nothing there:** the same work took the master from 0.75 to 1.17 cores. So each variant was switched on or off at random every 100 ms within one process, and `perf` sampled that 3,000 times a second.
-The code is in git as "experiment: variants of links, switched by the clock". Figures are thousandths of a core, off and then on, with a standard error of about 1 for those under 50.
+[The patch](link-costs.patch) has the switches. Figures are thousandths of a core, off and then on, with a standard error of about 1 for those under 50.
 This cannot see what a variant saves the collector. It also understates reuse, since a pool goes cold while it is off, and other processes empty the caches.
 
 | of about 980, before | |
@@ -71,19 +71,27 @@ Those could wait, but [that was tried](wakings-again.md) and did not show.
 **Writers that rest. Kept.** Past 20,000 writes a second a large master's writers let answers gather, for 4 ms at most. This [had gained little](master-waits.md#four-more-cures) while entries were 2 ms apart.
 With entries and polls closer together, the writers of 72 links had come to take 0.85 of a core. These runs had 12 links, and a sixth of that rate.
 
-RESTS
+| three runs | off, on | | |
+|---|---|---|---|
+| writers rest: the writers | 129, 80 | 114, 76 | 130, 80 |
+| all of the master, with a standard error of 17 | 1,087, 1,061 | 964, 964 | 1,109, 1,082 |
+| readers rest: the readers | 129, 116 | 118, 105 | 143, 114 |
+| all of the master | 1,049, 1,098 | 952, 977 | 1,098, 1,091 |
+
+A rest adds up to 4 ms to an answer or an invalidation, and only above that rate. We did not time that, nor 72 links.
 
 **Readers that rest. Not kept.** They made fewer calls, but each rest is a timer and a waking, and Go's poller is still told of every packet.
 
 ## What stands in the way
 
-- **The proxies decide how often the master reads.** A proxy's turn is shorter in proportion if it has under 5,000 clients, so a trial with 780 at each of 72 has six times a real region's packets at most.
+- **The proxies decide how often the master reads.** A proxy's turn is shorter in proportion if it has under 5,000 clients, so in a trial with 780 at each of 72 it is 0.39 ms, where a real region's is 2.5.
 - **Wakings.** Switching threads and interrupting other cores were 14% of the master and 17% of a follower. The proxies' `Poller` could read links too. It was not tried: it keeps its thread,
   so each batch would need another woken, where now the reader's thread goes on to the pass. And one link's large frame would hold up the others' KeepAlives.
 - **Objects still cross three cores.** If shards decoded their own batches and encoded their own answers, only bytes would. We put that at 4% of the master, and it lengthens the stage that every install stops.
 - **Half of a read's time in the kernel is an acknowledgement** that TCP sends for two small segments. No option of a socket puts that off.
 - The rest of the garbage is flat: no site has a tenth. The largest are a change's own record, messages between replicas, raft's copy of an entry, and answers.
-- With four threads in place of eight, a region's replicas used 16% less CPU on a full machine. Four cores cannot show what that does to waits, so the number is unchanged.
+- **Threads.** With five in place of eight, in the main job's mix, the master fell from 970 to 902 and its scheduler from 244 to 185. A follower stayed at 400. That agrees with [an earlier trial](wakings-again.md).
+  But a storm would begin with too few, and four cores cannot show what that does to waits. So the number is unchanged.
 
 ## What reuse costs
 
