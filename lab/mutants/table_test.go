@@ -561,7 +561,7 @@ var table = []mutant{
 		edit("B3-allows", " && b.time.Debt(now, principal) <= maxDebt", "")},
 	{"B3", "a heavy writer never waits for the log", catcher{"master", "TestWhatNeighboursKeep"},
 		never("B3-throttle")},
-	{"B3", "the proxies are not told to keep a throttled principal's changes", catcher{"master", "TestAHerdWaitsAtTheProxyAndNothingIsDoneForThoseWhoGaveUp"},
+	{"B3", "the proxies are not told to keep a throttled principal's changes", catcher{"master", "TestAHerdWaitsAtTheProxyThoughItsWindowInTheLogIsFull"},
 		always("B3-takeThrottled")},
 
 	{"S1", "a start does not hold contents to their nodes", catcher{"replica", "TestBadContentsAreSetAsideAtTheStart"},

@@ -13,9 +13,22 @@ import (
 	"github.com/tallowmere/bastion/internal/version"
 )
 
-// The log is slow, and a bystander keeps one write in it. The herd offers about twice its share.
+// The log is slow, and a bystander keeps one write in it. The herd offers more than it can take.
 func TestAHerdWaitsAtTheProxyAndNothingIsDoneForThoseWhoGaveUp(t *testing.T) {
-	const sessions, patience, ticksPerCommit = 200, 2 * time.Second, 10
+	testHerd(t, 10)
+}
+
+// Credit does not wait for so slow a log. Only the master's word keeps the herd at its proxy.
+func TestAHerdWaitsAtTheProxyThoughItsWindowInTheLogIsFull(t *testing.T) {
+	const window = 2048 // of small changes, in the log. As many may wait for it, and more may come before the next tick says so.
+	if held := testHerd(t, 20); held > 4*window {
+		t.Errorf("the master held %d changes", held)
+	}
+}
+
+// testHerd returns the most changes that the master held.
+func testHerd(t *testing.T, ticksPerCommit int) (held int) {
+	const sessions, patience = 200, 2 * time.Second
 	c := newTenants(t, sessions)
 	c.logHeld = true
 	var offered, inTime, late, shed int
@@ -43,10 +56,12 @@ func TestAHerdWaitsAtTheProxyAndNothingIsDoneForThoseWhoGaveUp(t *testing.T) {
 			c.send("a", txnIn(0, writeOp("/alice/f", nil)))
 		}
 		c.advance(tick)
+		held = max(held, c.master.AdmittedChanges())
 	}
 	if late > 0 || inTime+shed != offered || inTime < offered*2/5 {
 		t.Errorf("of %d writes, %d were made in time, %d were shed, and %d were answered too late", offered, inTime, shed, late)
 	}
+	return held
 }
 
 func TestHoldersAreTheFirstOfACrowdToExpire(t *testing.T) {

@@ -17,8 +17,9 @@ import (
 const (
 	// A principal crowds the cell while it has floodFactor times as much unanswered as the hurried caller.
 	floodFactor = 8
-	// A fleet whose callers are not hurried must also have so many bytes, or a rest would only add to their waits.
-	fleetFloodBytes = 64 << 10
+	// A fleet whose callers are not hurried must also have more than so many calls or bytes, or a rest would only add to their waits.
+	fleetFloodCalls = 192
+	fleetFloodBytes = 1 << 20
 	// It is a flood once it has done so for floodAfter longer than it has not. It remembers twice that.
 	floodAfter = share.WorkFor
 	// Large changes rest for so much longer, since the stores and the garbage collector go on with them after their answers.
@@ -64,12 +65,10 @@ func (t *terms) measure(now clock.Instant, p *principalDemand) {
 	if p.crowded >= floodAfter {
 		since = max(since, min(now, t.restUntil))
 	}
-	crowd := floodFactor * max(t.sparedBytes, callOverhead)
-	if p.isFleet {
-		crowd = max(crowd, fleetFloodBytes)
-	}
+	crowds := now < t.sharedUntil && p.unansweredBytes >= floodFactor*max(t.sparedBytes, callOverhead)
+	keepsUp := p.isFleet && p.unanswered <= fleetFloodCalls && p.unansweredBytes <= fleetFloodBytes
 	passed := max(now.Sub(since), 0)
-	if now >= t.sharedUntil || p.unansweredBytes < crowd {
+	if !crowds || keepsUp {
 		passed = -passed
 	}
 	p.crowded = min(max(p.crowded+passed, 0), 2*floodAfter)

@@ -71,12 +71,13 @@ func TestOnlyAFloodRestsForACallerAtAnotherProxy(t *testing.T) {
 		request          func(uint64) *pb.Request
 		rests            bool
 	}{
-		"small writes":          {1, 3000, floodAfter, small, true},
-		"large writes":          {1, 20, floodAfter, large, true},
-		"reads":                 {1, 3000, floodAfter, read, true},
-		"a burst":               {1, 3000, floodAfter / 2, small, false},
-		"a fleet that keeps up": {1, 100, 2 * floodAfter, small, false},
-		"one of two alike":      {200, 400, 2 * floodAfter, small, false},
+		"small writes":              {1, 3000, floodAfter, small, true},
+		"large writes":              {1, 20, floodAfter, large, true},
+		"reads":                     {1, 3000, floodAfter, read, true},
+		"a burst":                   {1, 3000, floodAfter / 2, small, false},
+		"a fleet that keeps up":     {1, 100, 2 * floodAfter, small, false},
+		"the same, with more bytes": {1, 100, 2 * floodAfter, func(id uint64) *pb.Request { return writeOf(id, make([]byte, 1400)) }, false},
+		"one of two alike":          {200, 400, 2 * floodAfter, small, false},
 	} {
 		during, after := sentInARest(c.spared, c.sessions, c.crowdedFor, c.request)
 		if during+after != c.sessions || c.rests && during > 0 || !c.rests && after > 0 {
