@@ -94,11 +94,13 @@ Those builds also ask memory ahead for what a Save and the history copy. That wa
 - **A replica does not write 120 to 170 MiB a second.** That is the kernel's count, which charges a whole folio each time that one is made dirty. A segment of the log is zeroed 256 KiB at a time, and so has folios of that size.
   A write and sync of 9 KB counted as 264 KB, or as 24 after zeroing by 16 KiB, and took the same CPU and time. At 500 syncs a second that is 129 MiB.
 - We expected the history's unpaced writes to set the p99 of the log's syncs. With five such writers beside a log, that was 10.5, 3.9 and 2.0 ms, and 9.1, 5.4 and 4.4 when they were paced. With none it was 3.1 to 3.9. The machine was too noisy to tell, so nothing was changed.
+- A compaction's new file was at first scanned only if no scan had met it. But a scan for an earlier flush can meet a part of it, and the rest then never got places. `TestAPlaceIsNeverThatOfAnotherVersion` found that in 3 runs of 20.
+  It cost only searches. New files are now told by the compaction's inputs, and the test passed 150 times.
 - Without asking memory ahead for the accounts, to find them took twice as long, though they are only a few MiB.
 
 ## What stands in the way
 
-For a change in the burst, in µs: the recorder 2, of which its reads are 1; trimming 2; compactions 1.8; Saves 1.3; flushes 1.3; their writes 0.7; places 0.4.
+For a change in the burst, in µs: the recorder 2, of which its reads are 1; trimming about 2; compactions 1.8; Saves 1.3; flushes 1.3; their writes 0.7; places 0.4.
 
 - Pebble takes 0.6 to 0.8 µs for each record that it writes, and a change has two or three. Only a store of our own, or fewer records, would halve that.
 - Each 256 KiB that is sent to the disk takes about 110 µs of CPU in a virtual machine. Larger steps would queue ahead of the log.

@@ -21,10 +21,17 @@ import (
 // A fileSet has the numbers of some blob files.
 type fileSet map[uint32]bool
 
+func (files fileSet) add(table pebble.TableInfo) {
+	for _, id := range table.GetBlobReferenceFiles() {
+		files[uint32(id)] = true
+	}
+}
+
 // A placeJob is one of three things.
 type placeJob struct {
-	flushed, compacted []pebble.TableInfo
-	durable            int64 // the Saves that the earlier jobs have covered, by their progress.bytes
+	flushed []pebble.TableInfo
+	copied  []pebble.TableInfo // by a compaction, each with its values in one new file
+	durable int64              // the Saves that the earlier jobs have covered, by their progress.bytes
 }
 
 // A placer has the work that waits for that goroutine.
@@ -38,7 +45,22 @@ type placer struct {
 
 func (p *placer) listen(l *pebble.EventListener) {
 	l.FlushEnd = func(info pebble.FlushInfo) { p.add(placeJob{flushed: info.Output}) }
-	l.CompactionEnd = func(info pebble.CompactionInfo) { p.add(placeJob{compacted: info.Output.Tables}) }
+	l.CompactionEnd = func(info pebble.CompactionInfo) { p.add(placeJob{copied: copiedTables(info)}) }
+}
+
+func copiedTables(info pebble.CompactionInfo) (copied []pebble.TableInfo) {
+	old := fileSet{}
+	for _, level := range info.Input {
+		for _, table := range level.Tables {
+			old.add(table)
+		}
+	}
+	for _, table := range info.Output.Tables {
+		if ids := table.GetBlobReferenceFiles(); len(ids) == 1 && !old[uint32(ids[0])] {
+			copied = append(copied, table)
+		}
+	}
+	return copied
 }
 
 func (p *placer) add(job placeJob) {
@@ -71,7 +93,6 @@ func (p *placer) take() (jobs []placeJob) {
 
 // keepPlacing runs until the database stops.
 func (db *database) keepPlacing() {
-	placed := fileSet{}
 	for hasBegun := false; ; {
 		select {
 		case <-db.placer.wake:
@@ -80,11 +101,11 @@ func (db *database) keepPlacing() {
 		}
 		if !hasBegun && db.placer.isWanted.Load() && db.places.from != "" {
 			hasBegun = true
-			db.place(placed, func(s *placeScan) error { return s.addLatest(nil, nil, nil) })
+			db.place(func(s *placeScan) error { return s.addLatest(nil, nil, nil) })
 		}
 		for _, job := range db.placer.take() {
-			if hasBegun && job.durable == 0 {
-				db.place(placed, func(s *placeScan) error { return s.addJob(job) })
+			if hasBegun && len(job.flushed)+len(job.copied) > 0 {
+				db.place(func(s *placeScan) error { return s.addJob(job) })
 			}
 			if job.durable != 0 {
 				db.places.unmarkThrough(job.durable)
@@ -94,31 +115,23 @@ func (db *database) keepPlacing() {
 }
 
 // place runs a scan. If that fails, no place can be trusted. Whoever next searches for the value will report the cause.
-func (db *database) place(placed fileSet, run func(*placeScan) error) {
+func (db *database) place(run func(*placeScan) error) {
 	db.measure() // Pebble holds its lock from an event until readers have the new tables
-	s := &placeScan{db: db, placed: placed, inUse: fileSet{}, offsets: map[uint32][][]uint32{}}
+	s := &placeScan{db: db, inUse: fileSet{}, offsets: map[uint32][][]uint32{}}
 	levels, _ := db.pebble.SSTables() // with no options it cannot fail
 	for _, table := range slices.Concat(levels...) {
-		for _, id := range table.GetBlobReferenceFiles() {
-			s.inUse[uint32(id)] = true
-		}
-	}
-	for id := range placed {
-		if !s.inUse[id] {
-			delete(placed, id)
-		}
+		s.inUse.add(table.TableInfo)
 	}
 	if run(s) != nil {
 		db.places.clear() // mutant:S1-clear
-		clear(placed)
 	}
 }
 
 // A placeScan does one job.
 type placeScan struct {
-	db            *database
-	placed, inUse fileSet
-	offsets       map[uint32][][]uint32 // by file, block and value
+	db      *database
+	inUse   fileSet
+	offsets map[uint32][][]uint32 // by file, block and value
 }
 
 func (s *placeScan) addJob(job placeJob) error {
@@ -130,11 +143,11 @@ func (s *placeScan) addJob(job placeJob) error {
 			}
 		}
 	}
-	for _, table := range job.compacted {
-		// If a compaction has copied values they are in one new file. Some may have been overwritten since.
-		if ids := table.GetBlobReferenceFiles(); len(ids) == 1 && !s.placed[uint32(ids[0])] && s.isWorthScanning(table) {
-			s.placed[uint32(ids[0])] = true
-			if err := s.addLatest(table.Smallest.UserKey, table.Largest.UserKey, fileSet{uint32(ids[0]): true}); err != nil {
+	for _, table := range job.copied { // some of its values may have been overwritten since
+		if s.isWorthScanning(table) {
+			own := fileSet{}
+			own.add(table)
+			if err := s.addLatest(table.Smallest.UserKey, table.Largest.UserKey, own); err != nil {
 				return err
 			}
 		}
@@ -202,7 +215,7 @@ func (s *placeScan) add(key []byte, value pebble.LazyValue) error {
 			return err
 		}
 		s.offsets[file] = blocks
-		s.placed[file], s.inUse[file] = true, true
+		s.inUse[file] = true
 		s.db.places.lastFile.Store(max(file, s.db.places.lastFile.Load()))
 	}
 	if int(at.BlockID) >= len(blocks) || int(at.ValueID) >= len(blocks[at.BlockID]) {
