@@ -5,8 +5,8 @@
 The main job's median write took 4.3 to 4.9 ms, where its trips and sync need about 1. Three timers on its path were set by the size of the fleet, and not by its load:
 the gap of 2 ms between entries, the same gap between polls, and a proxy's turn of 0.56 ms. A fourth, of 1 ms between a shard's wakings, came on all at once at a certain load.
 
-**In short.** The timers are gone, or follow the load. On a crowded machine that took about a quarter off the median write of a large cell.
-It trebles the entries, and about half of their cost is won back by sending spare followers several at a time, and by sharing polls.
+**In short.** The timers are gone, or follow the load. On a crowded machine that took about a fifth off the median write of a large cell, and at full size a tenth.
+It doubles the entries. Some of their cost is won back by sending spare followers several at a time, and by sharing polls, but replicas still take about 7% more CPU.
 **The marks are not met:** half of the median and p99 with no more CPU, and 0.8 of tuned ZooKeeper's at scale 0.15, which was not run here.
 
 ## The method
@@ -56,11 +56,30 @@ A large cell at half of that rate, with 8,000 sessions and the old rules forced 
 - **A follower that has an entry to plan yields to its log's writer first.** The way from the socket to the write took 0.09 ms, not 0.14, for no CPU.
 - **The first segment after a start has no zeros ahead,** so each sync also saved the file's length. In C that took 0.46 ms against 0.25 with one process, and 0.68 against 0.32 with five. It now grows by 128 KiB at a time. That matters to a cell for its first 16 MiB.
 
+## At full size
+
+On a quiet machine, with real sockets, the first three of these took the main job's median write only from 5.01 to 4.54 ms, and its p99 from 12.3 to 11.3. Its replicas took 140 s of CPU, not 120. That is one run, with others' changes in it.
+The coordinator was 69% busy, so each hand-off to it waited. **Our cell of 51,000 sessions had too few reads and KeepAlives to show that.**
+So these are two runs of three packed replicas, with the main job's sessions and changes, and a tenth or less of its cached reads.
+
+| | median write | p99 | entries a second | coordinator busy | replicas, cores |
+|---|---|---|---|---|---|
+| entries 2 ms apart again | -; 3.32 | -; 12.4 | 453 | -; 48% | -; 2.54 |
+| two in flight | 3.02; 2.72 | 12.9; 11.8 | 1,486; 1,539 | 64%; 61% | 3.05; 2.83 |
+| **one, while entries gather several changes and are small** | 2.87; 2.73 | 10.4; 11.2 | 1,103; 937 | 62%; 57% | 2.93; 2.73 |
+| and batches wait for the commit's pass, not kept | 2.98; 2.99 | 11.3; 9.8 | 1,144; 840 | 49%; 47% | 2.71; 2.67 |
+| two in flight, and shards always on threads, not kept | 3.20 | 14.2 | 1,384 | 53% | 3.29 |
+
+The third row was kept, with a stricter rule in the second run. It is only for 50,000 sessions or more, since a small cell's few writers would wait for one another. So a count of sessions still chooses, but sets no timer.
+A first version also applied whenever the shards had threads, which we had not timed in a small cell. **The simulator's seed 74 failed with it, and that is not mended:** a proxy that had been paused still followed a replaced master,
+and told a client to try again, by a gap which that master had only planned. `relay.WentBack` means to do so, and the simulator's `checkPast` allows no refusal at all. Any change of timing may find that again.
+The fourth halves the passes, but moves their work between a commit and its install, and makes reads miss that commit's poll. It is the next thing to try if CPU matters more than the median.
+
 ## What lost
 
 | | result |
 |---|---|
-| One entry in flight | 877 entries a second for 1,684, and 0.3 of a core less. A write took 0.23 longer, which would give back a third of the gain. |
+| One entry in flight | 877 entries a second for 1,684, and 0.3 of a core less. A write took 0.23 longer, on a cell of 51,000 sessions whose master wrote to its sockets itself. But see above. |
 | An entry only when the master's own disk is idle | 1,145 entries for 1,296, no less CPU, and 0.15 longer |
 | Early polls for near followers | -0.03 to +0.16 ms, for 0.1 to 0.2 of a core more |
 | A large master writes to sockets itself | 0.18 of a core less, and 0.55 ms longer |

@@ -191,6 +191,33 @@ func TestAChangeWaitsForAnEntryOnlyWhileTheLogIsBusy(t *testing.T) {
 	}
 }
 
+func TestALargeCellsBusyLogHasOneSmallEntryInFlight(t *testing.T) {
+	for name, c := range map[string]struct {
+		sessions          uint64
+		trip              time.Duration
+		first, next, want int
+	}{
+		"busy":            {largeFromSessions, 0, 2, 2, 1},
+		"small":           {1, 0, 2, 2, 2},
+		"far":             {largeFromSessions, nearTrip, 2, 2, 2},
+		"nearly idle":     {largeFromSessions, 0, 1, 2, 2},
+		"much is waiting": {largeFromSessions, 0, 2, worthAnEntry / itemOverhead, 2},
+	} {
+		f := newFixture(c.sessions)
+		b := newBatcher(f.epoch, f.state)
+		b.roundTrip = c.trip
+		for _, changes := range []int{c.first, c.next} {
+			for range changes {
+				b.add([]*change{{command: &pb.Command{UnblockLocks: true}}})
+			}
+			b.propose(1, func([]byte) bool { return true })
+		}
+		if len(b.proposed) != c.want {
+			t.Errorf("%s: %d entries are in flight, not %d", name, len(b.proposed), c.want)
+		}
+	}
+}
+
 func TestWorkGathersOnlyAsTheLoadGrows(t *testing.T) {
 	set := workerSet{runner: struct{ Runner }{}}
 	for load, want := range map[int64]time.Duration{0: 0, defaultLightLoad: 0, defaultLightLoad * 2: maxGap / 2, defaultLightLoad * 9: maxGap} {

@@ -300,7 +300,7 @@ func (m *Master) resume(reads []shard.Read) {
 // emptied returns a slice with no elements, which keeps its room but nothing that it pointed to.
 func emptied[T any](s []T) []T { return slices.Delete(s, 0, len(s)) }
 
-// largeFromSessions is from when a master has no time to write to sockets itself.
+// largeFromSessions is from when a master has no time to write to sockets itself, or for many small entries.
 const largeFromSessions = 50_000
 
 // IsLarge reports whether the master has so many sessions or so much load that work is worth passing to other threads, and has such threads.
