@@ -41,13 +41,15 @@ type intake struct {
 }
 
 // step takes a few of the calls.
-func (in *intake) step(now clock.Instant) {
+func (in *intake) step(now clock.Instant, mustYield func() bool) {
 	calls := in.calls.Peek(state.PrefetchChanges)
 	in.prefetch(calls)
-	for _, c := range calls {
-		in.take(now, c)
+	done := 0
+	for done < len(calls) && (done == 0 || !mustYield()) {
+		in.take(now, calls[done])
+		done++
 	}
-	in.calls.Drop(len(calls))
+	in.calls.Drop(done)
 }
 
 func (in *intake) take(now clock.Instant, c linkCall) {

@@ -274,8 +274,8 @@ func (w *worker) countWaiting() {
 	w.waiting[1].Store(int64(queries + w.intake.calls.Len()))
 }
 
-// step does a little of the shard's work.
-func (w *worker) step(now clock.Instant) {
+// step does a little of the shard's work, and at least one call's. It asks after each whether to leave the rest.
+func (w *worker) step(now clock.Instant, mustYield func() bool) {
 	w.now = max(w.now, now)
 	w.isUnflushed = true
 	hasCalls, hasQueries := w.intake.calls.Len() > 0, w.shard.HasQueries()
@@ -285,10 +285,10 @@ func (w *worker) step(now clock.Instant) {
 		w.shard.StepLeases(w.now)
 	case hasCalls && !(hasQueries && w.queriesAreDue):
 		w.leaseSteps, w.queriesAreDue = 0, hasQueries
-		w.intake.step(w.now)
+		w.intake.step(w.now, mustYield)
 	default:
 		w.leaseSteps, w.queriesAreDue = 0, false
-		w.shard.StepQueries(w.now)
+		w.shard.StepQueries(w.now, mustYield)
 	}
 	w.countWaiting()
 }
@@ -299,7 +299,7 @@ func (w *worker) stepAside(now clock.Instant) (more bool) {
 		w.takeInbox()
 	}
 	if w.hasWork() {
-		w.step(now)
+		w.step(now, w.set.runner.IsStopping)
 		w.steps++
 	}
 	if w.hasWork() && w.steps < stepsPerFlush {

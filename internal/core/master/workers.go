@@ -52,6 +52,8 @@ type Runner interface {
 	Wake(shard int)
 	// Stop ends that, whether or not there is more, and returns once no step is under way.
 	Stop()
+	// IsStopping reports whether Stop is waiting for the steps that are under way. They then leave the rest of their calls for later.
+	IsStopping() bool
 	// Notify is called within a step, and must not wait. It says that there are Answers to take, or results to Collect.
 	Notify(hasAnswers, hasResults bool)
 }
@@ -265,7 +267,7 @@ func (m *Master) runShards(steps int) (more bool) {
 		for _, shard := range busy {
 			w := set.all[shard]
 			for left := steps; left > 0 && w.hasWork(); left-- {
-				w.step(m.now)
+				w.step(m.now, never)
 				if len(w.results.calls) > 0 { // while they are in the processor's caches
 					w.postResults()
 					m.takeResults()
@@ -279,6 +281,8 @@ func (m *Master) runShards(steps int) (more bool) {
 	set.isBehind = false
 	return false
 }
+
+func never() bool { return false }
 
 // resume has the shards look again at reads that were parked. They keep the slice.
 func (m *Master) resume(reads []shard.Read) {

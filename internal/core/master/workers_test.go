@@ -15,6 +15,7 @@ import (
 // A lazyRunner does the shards' work only as they are stopped, and not at all while it is stalled.
 type lazyRunner struct {
 	stalled bool
+	hurries bool // each step is told to leave all that it can
 	shards  []int
 	step    func(int) bool
 }
@@ -26,6 +27,8 @@ func (r *lazyRunner) Start(shards []int, step func(int) bool) {
 func (r *lazyRunner) Wake(shard int) {
 	r.shards = append(r.shards, shard)
 }
+
+func (r *lazyRunner) IsStopping() bool { return r.hurries }
 
 func (r *lazyRunner) Notify(_, _ bool) {}
 
@@ -291,6 +294,33 @@ func TestRemovalOvertakesNoGatheredRead(t *testing.T) {
 	r.finish()
 	if n := r.state.Size().Interests; n != len(forgets)-1 {
 		t.Errorf("%d interests are left, of %d", n, len(forgets))
+	}
+}
+
+func TestStepsThatMustYieldTakeOneCallEachAndLoseNone(t *testing.T) {
+	r, a, _ := newGatheringRig(t)
+	r.introduce(a)
+	var ids []uint64
+	for i := range 5 {
+		write := txn(&pb.Op{Kind: pb.Op_WRITE, Path: fmt.Sprint("/", i)})
+		write.Lane = uint32(i)
+		ids = append(ids, r.send(a, &pb.Request{Change: write}), r.send(a, &pb.Request{Read: &pb.Read{Name: "/absent"}}))
+	}
+	r.master.Receive(r.now, link, &pb.Uplink{Epoch: r.master.Epoch(), Calls: r.unsent})
+	r.unsent = nil
+	r.runner.hurries = true
+	steps := 1
+	for r.master.StartShards(); r.runner.step(r.runner.shards[0]); {
+		steps++
+	}
+	if steps < len(ids) {
+		t.Errorf("%d calls took only %d steps", len(ids), steps)
+	}
+	r.finish()
+	for _, id := range ids {
+		if reply := r.replies[id]; reply == nil || reply.Error != nil {
+			t.Errorf("call %d has the reply %v", id, reply)
+		}
 	}
 }
 

@@ -54,6 +54,7 @@ type eagerRunner struct{}
 
 func (eagerRunner) Wake(int)         {}
 func (eagerRunner) Stop()            {}
+func (eagerRunner) IsStopping() bool { return false }
 func (eagerRunner) Notify(_, _ bool) {}
 
 func (eagerRunner) Start(shards []int, step func(int) bool) {

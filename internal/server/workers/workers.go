@@ -151,6 +151,9 @@ func (p *Pool) catchUp() {
 	}
 }
 
+// IsStopping implements master.Runner.
+func (p *Pool) IsStopping() bool { return p.stopping.Load() }
+
 // Notify implements master.Runner.
 func (p *Pool) Notify(hasAnswers, hasResults bool) { p.notify(hasAnswers, hasResults) }
 

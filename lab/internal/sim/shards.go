@@ -28,10 +28,11 @@ func shardsFor(seed uint64) sharding {
 // A shardRunner steps shards in a random order: as they are started and stopped, whenever
 // the coordinator gives up its lock, and a little later. A stop may leave work undone.
 type shardRunner struct {
-	replica *replica
-	dice    *rand.Rand
-	busy    []int
-	step    func(shard int) bool // nil while they are stopped
+	replica    *replica
+	dice       *rand.Rand
+	busy       []int
+	isStopping bool
+	step       func(shard int) bool // nil while they are stopped
 }
 
 func (r *shardRunner) Start(shards []int, step func(shard int) (more bool)) {
@@ -53,9 +54,13 @@ func (r *shardRunner) Wake(shard int) {
 }
 
 func (r *shardRunner) Stop() {
+	r.isStopping = true
 	r.stepSome(12)
+	r.isStopping = false
 	r.busy, r.step = nil, nil
 }
+
+func (r *shardRunner) IsStopping() bool { return r.isStopping }
 
 func (r *shardRunner) Notify(hasAnswers, _ bool) {
 	r.replica.stages.isNotified = true

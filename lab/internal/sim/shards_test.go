@@ -29,6 +29,7 @@ func (r *threadedRunner) Start(shards []int, step func(int) bool) {
 
 func (r *threadedRunner) Wake(int)         {}
 func (r *threadedRunner) Stop()            { r.running.Wait() }
+func (r *threadedRunner) IsStopping() bool { return false }
 func (r *threadedRunner) Notify(_, _ bool) { r.notified.Store(true) }
 
 func (r *threadedRunner) Wait() (notified bool) {

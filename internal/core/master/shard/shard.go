@@ -142,8 +142,8 @@ func (s *Shard) unpackQueries() {
 	}
 }
 
-// StepQueries answers a few queries.
-func (s *Shard) StepQueries(now clock.Instant) {
+// StepQueries answers a few queries. It asks after each whether to leave the rest.
+func (s *Shard) StepQueries(now clock.Instant, mustYield func() bool) {
 	if s.isTurnDue {
 		s.isTurnDue = false
 		s.reader.BeginTurn(now)
@@ -152,13 +152,15 @@ func (s *Shard) StepQueries(now clock.Instant) {
 	queries := s.queries.Peek(queriesPerStep)
 	openCalls(queries)
 	s.prefetchQueries(queries)
-	for i := range queries {
-		q := &queries[i]
+	done := 0
+	for done < len(queries) && (done == 0 || !mustYield()) {
+		q := &queries[done]
 		s.identify(&q.Sender, q.Read.Caller.Link)
 		s.reader.Answer(now, q)
 		q.ends.Release()
+		done++
 	}
-	s.queries.Drop(len(queries))
+	s.queries.Drop(done)
 }
 
 // openCalls completes the queries that have just come. Another core has decoded them, so it takes a pass for each level.
