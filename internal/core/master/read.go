@@ -49,7 +49,7 @@ func newReader(in *intake, diag *diagnostics, shards int) *reader {
 	return &reader{
 		state: in.state, sessions: in.sessions, invalidator: in.invalidator, admission: in.admission, fetches: newFetchTable(in.state, shards), diag: diag,
 		finder: shard.NewFinder(in.state, in.invalidator), intake: in, results: in.results,
-		answers: link.AnswerTable[*pb.Reply]{}, unsent: feed.NewUnsent(in.admission.pools.pages),
+		unsent: feed.NewUnsent(in.admission.pools.pages),
 	}
 }
 
@@ -174,7 +174,7 @@ func (rd *reader) answer(now clock.Instant, sess *state.Session, r shard.Read, f
 		rd.awaitContents(sess, r, found)
 		return
 	}
-	reply := rd.answers[key]
+	reply := rd.answers.Get(key)
 	if reply == nil {
 		if found.IsListing() && !rd.admission.cpu.allowsRead(now, sess.Principal()) {
 			rd.deferRead(sess, r)
@@ -202,7 +202,7 @@ func (rd *reader) makeAnswer(now clock.Instant, sess *state.Session, r *shard.Re
 	}
 	reply := &pb.Reply{Answer: shard.SealAnswer(a, key)}
 	if found.IsDirListing() || len(a.Contents) >= sharedContents {
-		rd.answers[key] = reply
+		rd.answers.Add(key, reply)
 	}
 	return reply
 }

@@ -332,7 +332,7 @@ func (w *worker) handOver() {
 func (w *worker) flush(turn link.Turn, send func(to LinkID, batch *pb.Downlink)) {
 	w.isUnflushed = false
 	w.owesCredit = w.links.FlushShard(w.number, turn, send)
-	clear(w.reader.answers)
+	w.reader.answers.Clear()
 }
 
 // noteSent follows flush: see Master.Sent.

@@ -232,12 +232,9 @@ func (q *Queue) flush(to ID, turn *Turn, send func(to ID, batch *pb.Downlink)) {
 		}
 		clear(batches)
 	}
-	hadManyAnswers := len(q.answers) > maxKeptAnswers
 	q.full = q.full[:0]
 	q.bulk = q.bulk[:0]
-	if clear(q.answers); hadManyAnswers { // to clear a map takes time for all that it has ever held
-		q.answers = nil
-	}
+	q.answers.Clear()
 }
 
 // Invalidate adds a session to the invalidation's one message for this proxy.
