@@ -90,3 +90,9 @@ So the master has a thirtieth of the wait, and the rest is in the links, the pro
   A shard there takes about 30 calls from 14 links at each waking, so it has little to overlap and its caches are cold. That this is the cause is a guess. Fewer and fuller batches would test it.
 - **A change is drafted twice,** once for admission and once in the plan. The first could be left out for a name that nobody caches, but the limits on refusals and on changes that alter nothing rest on it. It is about 1 µs.
 - **A collection still follows a pointer for each topic, and four for each session,** at about 100 ns each. Topics could be packed in slabs, as nodes are. Their names are handed out as strings, so that needs care.
+
+## A check of the simulator's that was wrong
+
+Once its shards left their steps too, seed 78 took another course, and failed L5: a session expired though only replicas had faults. Three pauses of the only replica had followed one another, for 5.9 s in all,
+and the session had a lease of 0.6 s and a grace period of 5. So the master was right. The check assumes that a grace period outlasts the faults, and used to be saved by the client's having given up by then.
+Since [L6](../internal/core/RULES.md) a client may wait on. The check now excuses an expiry only if the master was paused for the cell's whole grace period after the lease had ended. The seed and its faults are unchanged.

@@ -20,6 +20,7 @@ type masterTerm struct {
 	inherited  uint64     // sessions up to this ID were opened before
 
 	taken      bool
+	master     *replica      // that took it
 	from       time.Duration // when it was taken
 	lastServed time.Duration // when it made the last answer that it has let out
 	graceUntil time.Duration // inherited sessions have their leases beyond it
@@ -59,6 +60,7 @@ func (l *ledger) observeMaster(r *replica, term uint64) {
 	}
 	o := l.masterTerms[i]
 	if !o.taken {
+		o.master = r
 		o.handedOver = o.handedOver && r.released == term-1
 		l.take(i, r.reading.at)
 		l.maybeInjectAt(r)
@@ -157,13 +159,19 @@ func (l *ledger) checkExpiry(token uint64) {
 		l.fail("P6", "session %d has expired, but was promised a lease until %v", id, l.promised[token])
 	case id <= o.inherited && l.now+rounding < graceUntil:
 		l.fail("P6", "session %d has expired in the grace period of term %d, which lasts until %v", id, o.term, graceUntil)
-	case l.settings.replicaFaultsOnly && c != nil && c.up && !c.session.Finished():
+	case l.settings.replicaFaultsOnly && c != nil && c.up && !c.session.Finished() && !o.sleptThroughGrace(l.promised[token]):
 		l.fail("L5", "session %d of %s has expired, though only replicas and their links have failed", id, c.name)
 	}
 	l.checkProxyGrace(token)
 	if c != nil {
 		c.checkSessionKept()
 	}
+}
+
+// sleptThroughGrace reports whether the master has been paused for the cell's whole grace period since a lease ended. No one
+// fault is that long, but several can follow one another. The client may then still be waiting, but that binds no master (L6).
+func (o *masterTerm) sleptThroughGrace(leaseEnd time.Duration) bool {
+	return o.master != nil && leaseEnd != 0 && o.master.pausedSince(leaseEnd) >= time.Duration(o.longest.Grace)
 }
 
 // endDelay holds an expired holder's claim, which may be nil, to its lock-delay.
