@@ -11,12 +11,12 @@ Any call of a second principal made the cell "shared" for 100 ms, and each princ
 
 ## Fix
 
-The proxy now judges each call, and tells the master in three new fields. Busy principals are held back only for a caller who gains by it. [One flow control](../one-flow-control.md) has the rule and the figures.
+The proxy now judges each call, and tells the master in three new fields. Busy principals are held back only for a caller who gains by it, and then for half of the time, at no fixed rate. [One flow control](../one-flow-control.md) has the rule and the figures.
 
 ## Tests
 
-`TestAFloodIsHeldBackOnlyForACallerThatGains`, `TestAQuietNeighbourLeavesAPrincipalItsWholeWindow`, `TestProxiesHoldAPrincipalBackOnlyForACallerThatGains` and `TestABusyWriterLeavesTheLogIdleOnlyForAHurriedOne`.
+`TestAFloodIsHeldBackOnlyForACallerThatGains`, `TestAQuietNeighbourLeavesAPrincipalItsWholeWindow`, `TestProxiesHoldAPrincipalBackOnlyForACallerThatGains` and `TestWhatNeighboursKeep`.
 
 ## Cost
 
-An occasional caller now waits behind a flood's whole queue at the master. A hurried one does for its first four calls. A hurried neighbour still caps a fleet. With a master or a proxy of 0.8 the old rule still applies.
+An occasional caller now waits behind a short queue of a flood's. A hurried one does for half of the time. With a master or a proxy of 0.8 the old rule still applies.

@@ -13,11 +13,12 @@ Each `Await` is charged 268 bytes of the pool of unanswered requests until it is
 A call that finds no room displaces its principal's oldest waits, for as long as those have over half of what it holds (`relay/lockwaits.go`). Their clients are told to ask again in a second,
 which every release's do. A new wait displaces an old one too, so each reaches the master. A connection's waits are counted apart from its other calls.
 
-A pool of their own did not fit the memory of a small proxy. Room kept back from waits would have left the excess refused for ever, and so never told of a grant.
+A pool of their own did not fit the memory of a small proxy. Room kept back from waits would by itself have left the excess refused for ever, and so never told of a grant.
+But waits that have yet to be sent cannot be displaced, and nor can long polls. So both also leave a 48th of the pool to other calls.
 
 ## Tests
 
-`TestWaitsForLocksGiveWayToTheirPrincipalsCalls` and `TestAConnectionsWaitsForLocksLeaveItRoomForCalls`. When the stress test was run again, the other calls now took at most 24 ms.
+`TestWaitsForLocksGiveWayToTheirPrincipalsCalls`, `TestWaitsThatCannotGiveWayLeaveTheirPrincipalRoomForCalls` and `TestAConnectionsWaitsForLocksLeaveItRoomForCalls`. When the stress test was run again, the other calls now took at most 24 ms.
 
 ## Cost
 

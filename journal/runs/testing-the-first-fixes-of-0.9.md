@@ -53,7 +53,7 @@ Ten tests made over 50 finds. Three tested release 0.8 as it stood, and made 15.
 - To pass over events that are far ahead in `--since`. A replica cannot know that it is not its own clock that is behind.
 - To compare a mirror whenever its source had shrunk at all.
 - To let expiry believe whichever dates span more time.
-- [Credit at completion](../one-flow-control.md#step-2-credit-at-completion), which is kept as a patch.
+- [Credit at completion](../one-flow-control.md#step-2-credit-at-completion), which was then only a patch.
 
 ## Costs
 

@@ -5,7 +5,7 @@ package master
 // few those are, and turns alone do not help: the log must be idle for part of the time.
 //
 // A throttle lets each writer have a window of changes in the log at once. While another writer that has only a few is using the log,
-// and is hurried (see share.Demand), a heavy one goes in bursts, and rests after each
+// and is hurried (see share.Demand), a heavy session goes in bursts, and rests after each
 // for at least as long as the log took over it. So the log is clear of it half of the time, at any speed.
 
 import (
