@@ -11,7 +11,7 @@ It doubles the entries. Some of their cost is won back by sending spare follower
 
 ## The method
 
-Every process logged the moments of each write, and all changed their variant together every 400 ms, in a shuffled order. [`busy-log.patch`](busy-log.patch) has that code with the variants that lost.
+Every process logged the moments of each write, and all changed their variant together every 400 ms, in a shuffled order. [`busy-log.patch`](busy-log.patch) has that code with the first variants that lost.
 A write is timed inside the client's call, so the driver's lateness of about 0.5 ms is left out. Each variant had 3 to 8 s of one run, with checked answers.
 **All runs were on seven cores of a machine that others kept busy, and shared their disk.** The same variant differed by up to a factor of two between runs, so compare only within a table. Less than 0.1 ms, or 0.07 of a core, is noise.
 Syncs stalled for 20 to 120 ms in most runs with the main job's rate, so **these runs say nothing of the p99.**
@@ -74,6 +74,17 @@ The third row was kept, with a stricter rule in the second run. It is only for 5
 A first version also applied whenever the shards had threads, which we had not timed in a small cell. **The simulator's seed 74 failed with it, and that is not mended:** a proxy that had been paused still followed a replaced master,
 and told a client to try again, by a gap which that master had only planned. `relay.WentBack` means to do so, and the simulator's `checkPast` allows no refusal at all. Any change of timing may find that again.
 The fourth halves the passes, but moves their work between a commit and its install, and makes reads miss that commit's poll. It is the next thing to try if CPU matters more than the median.
+
+The kept rule was not timed at full size.
+
+## A small cell
+
+Fifty sessions with sockets made 350 changes and 300 checks a second, for 6 s. The newer program has others' changes too. They ran in turn, and **the noise is larger than any difference.**
+
+| | write p50 | check p50 | replicas' CPU, s |
+|---|---|---|---|
+| `55c10cf1` | 2.26, 1.67, 2.78 | 1.00, 0.76, 1.14 | 9.2, 7.4, 9.7 |
+| `1d460301` | 1.86, 2.22, 2.13 | 0.89, 1.11, 1.00 | 7.7, 9.2, 8.1 |
 
 ## What lost
 
