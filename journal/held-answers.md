@@ -67,8 +67,24 @@ In an earlier run a window of at least 1,024 gave 182 and 184 against 178 and 18
 | and the window grows a quarter as fast | 2,093 to 2,786 | 137 to 187 | 52,234 |
 
 The 3,000 writes are a fifth of that proxy's 16,000 for the publish. Neither table has the rule of 1.8 s.
-Two whole runs of the same workload with three proxies had worst seconds of 156 and 143 ms at `55c10cf1`, and **247 and 472 after**. Two more after, with the lower least rate, had 207 and 173.
-At 0.022 it was 202 before, and 85 and 80 after. Two pairs of whole runs of `fanout` had a last watcher of 203 and 201 before, and **335 and 233 after**. These mostly show the machine's other load, and are why we switched within one run.
+
+**Whole runs in turn do not agree with that for `region`,** where the newer program was mostly worse. The last three of each row are of the commit and its parent.
+
+| ms | before | after |
+|---|---|---|
+| `fanout` at 0.2, last watcher | 203, 201; 335, 307, 279 | 335, 233; 368, 267, 247 |
+| `region` at 0.033 or 0.03 with publishes, worst second | 156, 143; 131, 141, 175 | **247, 472; 149, 252, 270** |
+| its last watcher | 2,742, 2,493; 1,824, 1,818, 2,735 | 2,513, 3,132; 2,029, 2,061, 2,367 |
+
+So we switched all of the old ways in and out within one run, with twelve publishes each. Other work overloaded the cores in its second half, and 130,000 caches lapsed.
+
+| medians, and the worst | last watcher | worst second of changes | a proxy's writes in 5 s |
+|---|---|---|---|
+| all as before | 3,739; 7,014 | 633; 1,996 | 54,253 |
+| **as kept** | 3,538; 9,179 | 489; 5,490 | **47,549** |
+| with the rule of 1.8 s and the old lanes | 3,801; 4,374 | 775; 4,191 | 48,096 |
+
+Only the writes differ by more than the noise. We kept the change for those, and it has yet to be timed at full size on a quiet machine.
 
 **The cost.** On a full machine the last news can come after the time between KeepAlives, which is 2 s, and not 1.8. With longer leases it is longer.
 A read that is refused while its client's cache lease has lapsed waits up to 10 ms more. A proxy keeps about 40 bytes more for each client.
