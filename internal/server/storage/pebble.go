@@ -75,7 +75,7 @@ func pebbleOptions(opts Options, latch *failureLatch, pause func()) *pebble.Opti
 	}
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // the other levels follow
 	o.Levels[0].BlockSize = blockBytes
-	o.TargetFileSizes[0] = 16 << 20
+	o.TargetFileSizes[0] = max(2*opts.FlushSize, 16<<20) // a flush makes one table and one blob file, so that few are open
 	// A blob file is as large as its table, and is freed only if there is room for a copy of its live values (relocate.go).
 	o.TargetFileSizes[1] = max(opts.FlushSize, 128<<10)
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
