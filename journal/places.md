@@ -1,7 +1,7 @@
 # Contents by their places, and the rest of a replica's background
 
-**In short.** Contents are now read without a search, so the store may be deep, and compacts less. A full history's trimming and the store's check each take half as long or less.
-**The whole background fell by about a third, and not by the half that we aimed at.** What is left is spread over Pebble's flushes, the encoding of Saves and the kernel.
+**In short.** Contents are now read without a search, so the store may be deep, and compacts less. In their own benchmarks, a full history's trimming takes half as long, and the store's check of interests two fifths.
+**The whole background fell by about a third in a burst, and by less in the main job, and not by the half that we aimed at.** What is left is spread over Pebble's flushes, the encoding of Saves and the kernel.
 
 Every figure is from two to four cores of a machine with a load average of 45 to 60, on which like runs differed by a quarter. "Before" is `55c10cf1`.
 
@@ -85,9 +85,22 @@ Two fifths of the keeper's time went on maps of trims that were made only to be 
 
 ### All together
 
-The whole process took 22.8, 19.8 and 18.6 µs a change in the burst, against 25.8, 22.5 and 22.9. That is without the cheaper trimming, which was 4 µs of each, and about 9 of each is the applier and the benchmark.
-In the main job it took 36.7 against 39.0. Two more pairs had a disk that was nearly full, so their histories trimmed, and they show no gain: 51.8 against 50.3, and 63.5 against 62.2.
-Those builds also ask memory ahead for what a Save and the history copy. That was not timed by itself, and Saves fell only from 2.1 to 2.3 s to 1.9 to 2.1.
+These are three pairs of `BenchmarkFollower` at the end, each of which ran at once. The newer build also has others' work on the applier, which the parts leave out.
+
+| | before | after |
+|---|---|---|
+| `region`'s burst on 0.2 of its files: the process, µs a change | 20.1, 20.5, 19.4 | 15.3, 16.4, 15.7 |
+| of its 30 s: the recorder, and finding places, s | 6.3, 6.4, 6.5 | 3.8, 4.1, 3.8 |
+| compactions | 4.6, 4.8, 4.6 | 2.0, 1.5, 1.8 |
+| flushes, and the writing of all files | 2.9, 2.8, 2.9 | 2.2, 1.5, 2.0 |
+| Saves | 2.1, 2.4, 2.3 | 2.0, 2.1, 2.0 |
+| the keeper, whose history had only just filled | 1.5, 1.4, 1.3 | **1.7, 1.5, 1.2** |
+| resident, MiB | 1,374, 1,407, 1,423 | 1,275, 1,323, 1,361 |
+| the main job at 0.5: the process, µs a change | 37.2, 36.4, 41.8 | 33.4, 33.0, 38.3 |
+| resident, MiB | 820, 877, 784 | 760, 734, 716 |
+
+So the keeper gained nothing there, and we have not found why. Saves and the history also ask memory ahead for what they copy, which was not timed by itself.
+The earlier pairs above ran while the machine's disk was filling, so their histories were smaller, and trimmed more. Two of them showed no gain for the main job: 51.8 µs against 50.3, and 63.5 against 62.2.
 
 ## Wrong guesses
 
@@ -100,11 +113,11 @@ Those builds also ask memory ahead for what a Save and the history copy. That wa
 
 ## What stands in the way
 
-For a change in the burst, in µs: the recorder 2, of which its reads are 1; trimming about 2; compactions 1.8; Saves 1.3; flushes 1.3; their writes 0.7; places 0.4.
+For a change in the burst, in µs: the recorder 2, of which its reads are 1; trimming 1 or more; compactions 1.2; Saves 1.3; flushes 0.8; their writes 0.5; places 0.4.
 
 - Pebble takes 0.6 to 0.8 µs for each record that it writes, and a change has two or three. Only a store of our own, or fewer records, would halve that.
 - Each 256 KiB that is sent to the disk takes about 110 µs of CPU in a virtual machine. Larger steps would queue ahead of the log.
 - A blob file's writer hands each block to another goroutine. Larger blocks would spare that, but a damaged one would cost a sole voter more. They were not tried.
-- A place is used only while Pebble has its file open, which is at most 490 of them. A store of several GiB may have more, and then searches for some reads.
+- A place is used only while Pebble has its file open, which is at most 490 of them. A flush now makes one of each kind, so 0.2 of a region has 128, where it had 214. A whole one may have more, and then searches for some reads.
 - After a failure to find places, such as a want of descriptors, the older ones are gone until the next start.
 - The keeper's first count, and each trim of an eighth of the history, still take a whole core for a second or more.
