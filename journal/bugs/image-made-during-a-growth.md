@@ -12,7 +12,7 @@ A scheduled snapshot was taken while the new members caught up. Started later ou
 | Widen the word to the command's end. | A weaker promise, and no fix. |
 | Announce at the first request, and keep that through terms. | Stamps withdraw announcements, so it takes a new kind, and version 9. |
 | Every learner is awaited after a power cut. | An ordinary replacement or growth beside a dead newcomer would need a vouch, for nothing. |
-| Learners count as announced while the voters are too few to overlap their promotion. | Chosen (`consensus/growth.go`). The entry that adds the second learner takes the word, and already shows this, so nothing new is stored, and it holds at version 8. |
+| Learners count as announced while the voters are too few to overlap their promotion. | Chosen at first, and [since replaced](absent-learners-stopped-a-cell.md). The entry that adds the second learner takes the word, and already shows this, so nothing new is stored, and it holds at version 8. |
 
 **Wrong guesses.** The model (`-growing`) broke two drafts. Such a sole voter's log must expire, or its image elects beside the learners' once all three are former members (`GrowingSoleNeverExpires`).
 And if the suspended voter returns, the change commits with no learner, whose answers then stop nothing (`WordNeverLapses`). So the command tells the master at which index it gave the word, and that lapses at a later suspension or return.

@@ -9,8 +9,8 @@ package main
 //     voters of the last week includes at least half of the new voters, all of whom hold the announcement.
 //  4. Sole voters. Such a log does not expire, so its past is never forgotten. With -soleexpires, both are as any other.
 //     In internal/core/consensus that is sole.go, which also asks for the word at a growth that this lets through.
-//  5. Growth. With -growing the search begins as the word is given. While the unsuspended voters are too few to overlap those to come,
-//     the learners count as announced, even a sole voter's log expires, and its past needs no overlap. That is growth.go.
+//  5. Growth. With -growing the search begins with the announcement that takes the word. While the unsuspended voters are too few to overlap those to come,
+//     every announcement names the learners that the word's did, even a sole voter's log expires, and its past needs no overlap. That is growth.go.
 //
 // Time is one step: a week has passed since some committed entry, the horizon. Every log that lacks it has then expired.
 
@@ -83,12 +83,21 @@ func (m *model) joining(s *state, log entrySet) (set memberSet) {
 }
 
 // outgrowing returns the learners to which rule 5 applies at the end of a log.
-func (m *model) outgrowing(s *state, log entrySet) (set memberSet) {
+func (m *model) outgrowing(s *state, log entrySet) memberSet {
+	last, _ := m.announcement(s, log)
+	return m.outgrowingBy(s, log, last)
+}
+
+// outgrowingBy returns the word's learners, if an announcement names them and the voters at the end of a log are too few for them.
+func (m *model) outgrowingBy(s *state, log entrySet, announcement entry) (set memberSet) {
 	if !m.growing || m.changes(s)&log != only(0) {
 		return 0
 	}
 	for i := range m.size {
-		if s.members[i].announcedBy.has(0) {
+		if by := s.members[i].announcedBy; by.has(0) {
+			if !by.has(announcement) {
+				return 0
+			}
 			set |= onlyMember(i)
 		}
 	}
@@ -108,6 +117,9 @@ func (m *model) isUnpromoted(s *state, mem *member, r *run) bool {
 // announceChanges announces each change that there could be. One that names nobody also serves to withdraw the last.
 func (x *expansion) announceChanges(p proposal, voters memberSet) {
 	announceOne := func(joining memberSet, shrinks bool) {
+		if x.weakened != stampsWithdrawTheWord {
+			joining |= x.outgrowing(x.from, x.from.terms[p.term].log)
+		}
 		s := x.begin()
 		s.terms[p.term].log |= only(p.entry)
 		s.announcements |= only(p.entry)
@@ -126,7 +138,7 @@ func (x *expansion) announceChanges(p proposal, voters memberSet) {
 	if stands && x.termOf[last] == p.term && !x.writes {
 		return
 	}
-	if stands || !x.isStamped(x.from, log) {
+	if stands || x.growing || !x.isStamped(x.from, log) {
 		announceOne(0, false)
 	}
 	x.eachChange(voters, log, func(changed memberSet) { announceOne(changed&^voters, x.mustSayItShrinks(voters, voters^changed)) })
@@ -167,7 +179,11 @@ func (m *model) recentVoters(s *state, log entrySet) (sets []past) {
 		if m.weakened != suspendedOverlap {
 			p.voters &^= m.suspendedIn(s, prefix, prefix)
 		}
-		if growers := m.outgrowing(s, prefix); growers != 0 {
+		growers := m.outgrowing(s, prefix)
+		if m.weakened == stampsWithdrawTheWord {
+			growers = m.outgrowingBy(s, prefix, 0)
+		}
+		if growers != 0 {
 			p.grown = voters | growers
 			p.away = voters &^ p.voters
 		}

@@ -120,3 +120,51 @@ func TestWordLapsesWhenAVoterIsSuspendedOrReturns(t *testing.T) {
 		c.fail("a word from before the return stands")
 	}
 }
+
+// beginGrowthWithNoWord adds two learners that have yet to start to a cell of three, and then has a voter suspended.
+func beginGrowthWithNoWord(t *testing.T) (c *cell, master, follower, away *replica, learners []*replica) {
+	t.Helper()
+	c, master, rest := servingCell(t, 3, suspendingSoon)
+	c.run(timeout)
+	for range 2 {
+		learner := c.addReplica()
+		c.check(master.node.AddMember(master.clock(), learner.name, learner.addr(), ImagesMayExist))
+		c.run(timeout)
+		learners = append(learners, learner)
+	}
+	c.crash(rest[0])
+	c.awaitSuspension(master, rest[0])
+	c.run(timeout)
+	return c, master, rest[1], rest[0], learners
+}
+
+func TestPowerCutNeedsNoLearnerThatWasAddedWithNoWord(t *testing.T) {
+	c, master, follower, _, _ := beginGrowthWithNoWord(t)
+	c.cutPower(master, follower)
+	c.awaitMaster()
+}
+
+func TestWordsAnnouncementOutlastsStampsAndTerms(t *testing.T) {
+	c, master, follower, _, learners := beginGrowthWithNoWord(t)
+	c.check(master.node.AddMember(master.clock(), learners[1].name, learners[1].addr(), ImagesDestroyed))
+	c.run(timeout)
+	master.kill()
+	master.start()
+	c.awaitMaster()
+	c.run(2 * stampEvery)
+	images := disksOf(master, follower)
+	learners[0].start()
+	c.finishGrowth(c.awaitMaster(), learners[1])
+	if c.electsInThePast(images, master, follower) {
+		c.fail("the images elected a master")
+	}
+}
+
+func TestPowerCutNeedsNoLearnerOnceTheSuspendedVoterHasReturned(t *testing.T) {
+	c, master, follower, away, learners := beginGrowthWithNoWord(t)
+	c.check(master.node.AddMember(master.clock(), learners[1].name, learners[1].addr(), ImagesDestroyed))
+	away.start()
+	c.run(5 * timeout)
+	c.cutPower(master, follower, away)
+	c.awaitMaster()
+}

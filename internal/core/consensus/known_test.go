@@ -92,3 +92,12 @@ func TestKnownIssueSoleVoterOfVersionEightWithNoBadDisksExpires(t *testing.T) {
 	sole.start()
 	knownbug.Expect(t, c.checkServes)
 }
+
+// Its disk is just like an image from that time, and the silent learner may since have become a voter.
+func TestKnownIssuePowerCutDuringAGrowthOnTheWordNeedsItsLearners(t *testing.T) {
+	c, sole, _ := servingCell(t, 1)
+	c.run(timeout)
+	c.beginGrowth(sole)
+	c.cutPower(sole)
+	knownbug.Expect(t, c.checkServes)
+}

@@ -120,7 +120,7 @@ func (l *raftLog) updateElectorate() {
 	found.applied = at.Index
 	found.active = end.activeVoters()
 	found.history = end.history
-	found.isOutgrown = end.outgrowsVoters()
+	found.isOutgrown = end.isOutgrownBy(end.history.joining)
 	found.calendar = &l.calendar
 	l.electorate = found
 }

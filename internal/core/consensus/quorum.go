@@ -60,10 +60,10 @@ func (e *electorate) isVoter(id uint64) bool {
 	return slices.ContainsFunc(e.voters(), func(m Member) bool { return m.ID == id })
 }
 
-// joining returns the learners whose promotion has been announced, or counts as announced, and not yet proposed.
+// joining returns the learners whose promotion has been announced, and not yet proposed.
 func (e *electorate) joining() (learners []Member) {
 	for _, m := range e.memberships[len(e.memberships)-1] {
-		if slices.Contains(e.history.joining, m.ID) || m.Learner && e.isOutgrown {
+		if slices.Contains(e.history.joining, m.ID) {
 			learners = append(learners, m)
 		}
 	}

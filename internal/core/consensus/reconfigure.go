@@ -35,7 +35,11 @@ func (n *Node) addMember(now clock.Instant, m Member, images Images) error {
 			n.drain(now)
 			return nil
 		}
-		return n.leader.checkLaterPromotion(now, members, images)
+		if err := n.leader.checkLaterPromotion(now, members, images); err != nil {
+			return err
+		}
+		defer n.drain(now)
+		return n.leader.takeWord(now, members, images)
 	}
 	if err := n.leader.checkRoomForMember(); err != nil {
 		return err
@@ -48,7 +52,11 @@ func (n *Node) addMember(now clock.Instant, m Member, images Images) error {
 	if err := n.leader.checkLaterPromotion(now, members, images); err != nil {
 		return err
 	}
-	return n.changeMembers(now, members, ImagesMayExist)
+	defer n.drain(now)
+	if err := n.leader.takeWord(now, members, images); err != nil { // first, so that no log has the learner without it
+		return err
+	}
+	return n.leader.changeMembers(now, members, ImagesMayExist)
 }
 
 // ErrMasterLeaves is returned for a removal that the next master must propose: hand over to a voter that stays.

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -57,7 +58,7 @@ func (ld *leader) stampIfDue(now clock.Instant) (proposed bool) {
 	}
 	// A log that has expired under a serving master bears a reading from before its clock jumped, or was corrected.
 	isMisdated := now.Sub(ld.stamps.lastAt) > ld.cfg.ElectionTimeout && ld.log.commit >= ld.stamps.index && ld.log.electorate.hasExpired()
-	return (now >= ld.stamps.dueAt || isMisdated || ld.owesGuard()) && ld.stamp(now, nil, false)
+	return (now >= ld.stamps.dueAt || isMisdated || ld.owesGuard() || ld.owesWithdrawal()) && ld.stamp(now, nil, false)
 }
 
 // stamp proposes a stamp, which announces that some learners are to become voters, or the voters fewer. The leader must be serving.
@@ -66,11 +67,13 @@ func (ld *leader) stamp(now clock.Instant, joining []uint64, shrinking bool) (pr
 	if ld.log.commit >= s.index { // mutant:history-stamp
 		s.confirmed = s.reading
 	}
+	joining = slices.Concat(joining, ld.log.electorate.growers()) // mutant:growth-stamp
+	slices.Sort(joining)
 	reading := ld.peers.readForStamp(now).UnixNano()
 	entry := &pb.PeerStamp{
 		UnixNanos:    s.confirmed,
 		ElapsedNanos: int64(min(now.Sub(s.lastAt), ld.cfg.scaled(maxStampElapsed))) * ld.cfg.CalendarSpeed,
-		Joining:      joining,
+		Joining:      slices.Compact(joining),
 		Shrinking:    shrinking,
 		Guarded:      ld.owesGuard(),
 		Undated:      !ld.log.position.history.begun && ld.log.position.history.stamp == 0,

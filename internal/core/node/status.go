@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tallowmere/bastion/internal/address"
@@ -92,6 +93,17 @@ func (n *Node) Replicas() []*pb.Address {
 		replicas[i] = &pb.Address{Name: m.Name, Addr: n.lists.callAt(m, members)}
 	}
 	return replicas
+}
+
+// Peers returns the replicas to keep connections to. They include any learner without which its own addition could not be applied.
+func (n *Node) Peers() []*pb.Address {
+	peers := n.Replicas()
+	for _, m := range n.consensus.AnnouncedLearners() {
+		if pb.FindAddress(peers, m.Name) == nil {
+			peers = append(slices.Clip(peers), &pb.Address{Name: m.Name, Addr: m.Addr})
+		}
+	}
+	return peers
 }
 
 // JoiningReplicas returns the names of the members that have yet to be given a vote.

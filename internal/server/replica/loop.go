@@ -183,7 +183,7 @@ func (r *Replica) refresh(now clock.Instant) {
 	r.silent.Store(new(r.node.SilentReplicas(now)))
 	r.noteCopying()
 	r.status.Store(r.node.Status(now))
-	r.peers.connect(r.ctx, r.node.Replicas())
+	r.peers.connect(r.ctx, r.node.Peers())
 	r.publishMetrics(now)
 	if r.node.WantsEarlier(now) {
 		signal(r.wantsEarlier)

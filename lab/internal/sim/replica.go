@@ -219,10 +219,10 @@ func (r *replica) refresh(now clock.Instant) {
 	if r.settings.lowSpace {
 		r.measureSpace()
 	}
-	r.connect(r.node.Replicas())
+	r.connect(r.node.Peers())
 	for _, p := range r.proxies {
 		if cell := r.node.Cell(); p.host == r && p.up && p.relay.Cell() != cell {
-			replicas := r.peers
+			replicas := r.node.Replicas()
 			p.post(func(clock.Instant) { p.belongTo(cell, replicas) })
 		}
 	}
