@@ -3,8 +3,11 @@ package admin
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -108,4 +111,57 @@ func TestSalvageLosesNothingToABlockWhoseRecordsHaveAllBeenReplaced(t *testing.T
 	expect.That(SalvageSoundFiles(ctx, disk.cfg.Dir, backup, nil)).OK(t)
 	c, _ := startRestored(ctx, t, backup)
 	expectFiles(ctx, t, c, disk.files)
+}
+
+func TestSalvageLosesNothingToTheLastSectorOfEveryTable(t *testing.T) {
+	t.Parallel()
+	for name, stop := range map[string]func(context.Context, *testing.T) crashed{"many nodes": manyNodes, "large files": crash} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ctx := withLongTimeout(t)
+			disk, backup := stop(ctx, t), filepath.Join(t.TempDir(), "backup")
+			for path, data := range disk.storeFiles(t, "*.sst") {
+				clear(data[len(data)-512:])
+				must(t, os.WriteFile(path, data, 0o600))
+			}
+			if result := expect.That(SalvageSoundFiles(ctx, disk.cfg.Dir, backup, nil)).OK(t); len(result.LeftOut) > 0 {
+				t.Errorf("it left out %v", result.LeftOut)
+			}
+			c, _ := startRestored(ctx, t, backup)
+			expectFiles(ctx, t, c, disk.files)
+		})
+	}
+}
+
+// garbleLikeOneByte changes a sector so that its block's checksum is wrong by just one byte.
+func garbleLikeOneByte(sector []byte, seed uint64) {
+	change := make([]byte, len(sector)-crc32.Size)
+	random := rand.New(rand.NewPCG(seed, 0))
+	for i := range change {
+		change[i] = byte(random.Uint32())
+	}
+	change = binary.LittleEndian.AppendUint32(change, ^crc32.Update(^uint32(0), crc32.MakeTable(crc32.Castagnoli), change))
+	change[7] ^= 0x55
+	for i := range sector {
+		sector[i] ^= change[i]
+	}
+}
+
+func TestSalvageSurvivesGarbageThatPassesForOneWrongByte(t *testing.T) {
+	t.Parallel()
+	ctx := withLongTimeout(t)
+	disk, backup := manyNodes(ctx, t), filepath.Join(t.TempDir(), "backup")
+	for path, sound := range disk.storeFiles(t, "*.sst") {
+		from := bytes.Index(sound, []byte("newer/d20/f10"))
+		for at := from; from >= 0 && at < from+20_000; at += 700 {
+			data := bytes.Clone(sound)
+			garbleLikeOneByte(data[at:at+512], uint64(at))
+			must(t, os.WriteFile(path, data, 0o600))
+			result, err := SalvageSoundFiles(ctx, disk.cfg.Dir, backup, nil)
+			if err != nil || !strings.Contains(strings.Join(result.Warnings, ""), "MISSING") {
+				t.Errorf("with garbage at %d it warns %q, and fails with %v", at, result.Warnings, err)
+			}
+		}
+		must(t, os.WriteFile(path, sound, 0o600))
+	}
 }

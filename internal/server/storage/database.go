@@ -52,6 +52,8 @@ type database struct {
 
 	committing sync.Mutex // held for each commit, and by saveAgain and saveEndsAgain from their read to their commit
 
+	hasGuessed atomic.Bool // see mend.go
+
 	mu             sync.Mutex
 	saved, durable progress
 	flushBegun     int64         // saved.bytes when the latest flush began
@@ -71,7 +73,7 @@ func openDatabase(dir folder, opts Options, create bool) (*database, error) {
 		flushRequest: make(chan struct{}, 1), flushed: make(chan struct{}),
 	}
 	if opts.mayBeDamaged {
-		opts.FS = mendingFS{opts.FS, opts.mends}
+		opts.FS = mendingFS{opts.FS, opts.mends, &db.hasGuessed}
 	}
 	retrying := retryingFS{opts.FS, opts.fullDisk, func() bool { return db.live.Load() && db.latch.err() == nil }}
 	opts.FS = catalogFS{compactionFS{retrying, &db.scheduler.written, largeCompaction * opts.FlushSize}, &db.catalog}

@@ -75,14 +75,22 @@ func (s *Store) Recopy(check func(*View) error) error {
 		return damaged("its records have gone back to entry %d", view.Index)
 	}
 	return s.Rebuild(view.Position, func(_ func(string) []byte, add func(Record) error) (bool, error) {
-		return false, view.ScanBefore("", func(key, value []byte) error {
+		return false, view.scanBefore("", func(key, value []byte) error {
 			return add(Record{Key: bytes.Clone(key), Value: bytes.Clone(value)})
 		})
 	}, check)
 }
 
 // getDespiteDamage returns a record's value, even from a database that has stopped.
-func (db *database) getDespiteDamage(key string) ([]byte, error) {
+func (db *database) getDespiteDamage(key string) (value []byte, err error) {
+	err = db.readGuesses(func() (err error) {
+		value, err = db.getFromAnyTable(key)
+		return err
+	})
+	return value, err
+}
+
+func (db *database) getFromAnyTable(key string) ([]byte, error) {
 	stored := append([]byte{recordPrefix}, key...)
 	if db.options.ReadOnly { // then it may have been opened without one of its blob files, and Pebble would panic (blob.go)
 		if err := db.checkBlobOf(stored); err != nil {

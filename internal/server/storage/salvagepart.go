@@ -14,6 +14,10 @@ func OpenDamagedSalvage(path string, opts Options) (*Salvage, error) {
 
 // ScanBefore is Scan for the records before a key, or for all if that is empty. It works in a Store that has stopped.
 func (v *View) ScanBefore(end string, visit func(key, value []byte) error) error {
+	return v.db.readGuesses(func() error { return v.scanBefore(end, visit) })
+}
+
+func (v *View) scanBefore(end string, visit func(key, value []byte) error) error {
 	iter := v.iter
 	iter.SetBounds(Range{To: end}.bounds())
 	defer iter.SetBounds(nil, nil)

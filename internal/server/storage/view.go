@@ -32,8 +32,8 @@ func (db *database) view() (*View, error) {
 	}
 	v := &View{db: db, iter: iter, evictions: db.reclaimer.evictions.Load()}
 	v.horizon = placeHorizon{db.places.lastSave.Load(), lastFile} // if a Save has come between, it leaves out more
-	if err = v.readPosition(); err != nil && db.options.DisableConsistencyCheck {
-		err = v.getPosition() // the damage may be only to an older table
+	if err = db.readGuesses(v.readPosition); err != nil && db.options.DisableConsistencyCheck {
+		err = db.readGuesses(v.getPosition) // the damage may be only to an older table
 	}
 	if err != nil {
 		return nil, errors.Join(db.fail(err), v.Close())
