@@ -20,8 +20,8 @@ A master of release 0.8 withdraws the announcement, and keeps the word as it alw
 ## With the word
 
 Found by the simulator, in 4 seeds of the first 3,000. A sole voter lost power before its store had the second learner's addition. It needed that learner's answer, but called only the members that it had applied.
-Now it calls announced learners too (`node.Peers`).
+Now it calls announced learners too, and as master sends them the log (`raftLog.peers`). To call them alone left it elected again and again, with no commit.
 
-**Tests.** `TestPowerCutNeedsNoLearnerThatWasAddedWithNoWord`, `TestWordsAnnouncementOutlastsStampsAndTerms`, with two mutants, and seed 2359 of `TestSeedsThatHaveFailed`.
+**Tests.** `TestPowerCutNeedsNoLearnerThatWasAddedWithNoWord`, `TestWordsAnnouncementOutlastsStampsAndTerms`, with two mutants, and `TestPowerCutJustAfterTheWordNeedsNoVouch`.
 
 **What is left.** After the word, a power cut needs the learners' answers, or a vouch: the voters' disks are just like images from then. `TestKnownIssuePowerCutDuringAGrowthOnTheWordNeedsItsLearners` shows it.

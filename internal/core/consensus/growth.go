@@ -57,8 +57,19 @@ func (e *electorate) growers() []uint64 {
 	return e.history.joining
 }
 
-// AnnouncedLearners returns those whose answers an election may need. After a restart their addition may not be applied yet.
-func (n *Node) AnnouncedLearners() []Member { return n.log.electorate.joining() }
+// Peers returns the applied members, and then any announced learner whose addition is not applied.
+// After a power cut, that addition may not commit again without the learner's own answer.
+func (n *Node) Peers() []Member { return n.log.peers() }
+
+func (l *raftLog) peers() membership {
+	members := l.position.members
+	for _, m := range l.electorate.joining() {
+		if members.find(m.Name) < 0 {
+			members = append(slices.Clip(members), m)
+		}
+	}
+	return members
+}
 
 // owesWithdrawal reports whether the log announces learners for no growth. The leader must have no change under way.
 func (ld *leader) owesWithdrawal() bool {

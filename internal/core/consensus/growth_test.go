@@ -168,3 +168,20 @@ func TestPowerCutNeedsNoLearnerOnceTheSuspendedVoterHasReturned(t *testing.T) {
 	c.cutPower(master, follower, away)
 	c.awaitMaster()
 }
+
+func TestPowerCutJustAfterTheWordNeedsNoVouch(t *testing.T) {
+	c, sole, _ := servingCell(t, 1)
+	c.run(timeout)
+	c.add(sole)
+	second := c.addReplica()
+	sole.noFlush = true
+	c.check(sole.node.AddMember(sole.clock(), second.name, second.addr(), ImagesDestroyed))
+	c.run(timeout / 4)
+	second.start()
+	c.cutPower(sole)
+	if len(sole.node.Position().Members()) != 2 || len(sole.node.Peers()) != 3 {
+		c.fail("it has applied %v, and calls %v", sole.node.Position().Members(), sole.node.Peers())
+	}
+	second.node.VouchEmpty()
+	c.awaitMaster()
+}

@@ -14,6 +14,7 @@ import (
 // becomeLeader tells raft that the election is won, and sets up the term that it then leads.
 func (n *Node) becomeLeader(now clock.Instant) {
 	timeOfDay := n.peers.readForStamp(now)
+	n.raft.configure()
 	n.step(now, n.election.ownVote())
 	// Our own vote was synced after every entry we hold, so the tail lacks only
 	// the entry with which raft has opened the term.

@@ -89,7 +89,7 @@ func (r *raftNode) addressee(m *raftpb.Message) peer {
 	case raft.IsResponseMsg(m.GetType()) && m.GetTo() == idOf(r.asker.name):
 		return r.asker
 	}
-	return r.log.position.members.withRaftID(m.GetTo()).peer()
+	return r.log.peers().withRaftID(m.GetTo()).peer()
 }
 
 // confState returns the configuration that our raft should have. We count votes
@@ -105,9 +105,9 @@ func (r *raftNode) confState(members membership) *raftpb.ConfState {
 	return conf
 }
 
-// configure brings raft to the configuration for the applied membership.
+// configure brings raft to the configuration for the log's peers.
 func (r *raftNode) configure() {
-	missing := r.confState(r.log.position.members).Learners
+	missing := r.confState(r.log.peers()).Learners
 	var gone []uint64
 	r.WithProgress(func(id uint64, _ raft.ProgressType, _ tracker.Progress) {
 		if i := slices.Index(missing, id); i >= 0 {

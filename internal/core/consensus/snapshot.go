@@ -35,7 +35,7 @@ func (ld *leader) requestSnapshots(now clock.Instant) {
 		if p.State != tracker.StateSnapshot {
 			return
 		}
-		if f := ld.tracker.followers[ld.log.position.members.withRaftID(id).Name]; f != nil && !ld.streams[f.name] && now >= f.retryAt && ld.tracker.answers(now, f) {
+		if f := ld.tracker.followers[ld.log.peers().withRaftID(id).Name]; f != nil && !ld.streams[f.name] && now >= f.retryAt && ld.tracker.answers(now, f) {
 			ld.requestSnapshot(now, f)
 		}
 	})

@@ -98,7 +98,7 @@ func (n *Node) Replicas() []*pb.Address {
 // Peers returns the replicas to keep connections to. They include any learner without which its own addition could not be applied.
 func (n *Node) Peers() []*pb.Address {
 	peers := n.Replicas()
-	for _, m := range n.consensus.AnnouncedLearners() {
+	for _, m := range n.consensus.Peers() {
 		if pb.FindAddress(peers, m.Name) == nil {
 			peers = append(slices.Clip(peers), &pb.Address{Name: m.Name, Addr: m.Addr})
 		}
