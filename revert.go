@@ -31,6 +31,7 @@ type Revert struct {
 
 	seenAt   uint64            // the revision at which the subtree was read
 	seen     generations       // of the nodes that are not left alone
+	existed  map[string]bool   // the paths of all the nodes
 	imported map[string]uint64 // the instances of the sequential files that another cell has named
 
 	widenedLists map[string]bool // the paths of the lists that are to gain members
@@ -78,7 +79,10 @@ func (c *Client) PlanRevert(ctx context.Context, path string, to uint64, opts ..
 	}
 	plan.Path, plan.To, plan.seenAt = path, to, tree.Revision
 	plan.imported, plan.widenedLists = goal.imported, goal.widenedLists
-	plan.seen = plan.generationsIn(tree)
+	plan.seen, plan.existed = plan.generationsIn(tree), map[string]bool{}
+	for path := range tree.All() {
+		plan.existed[path] = true
+	}
 	plan.ID = fmt.Sprintf("%016x", to+plan.seen.sum())
 	return plan, nil
 }

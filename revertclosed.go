@@ -116,12 +116,28 @@ func (r *Revert) wouldOpenNewFile(tree Tree, expected generations) bool {
 	return false
 }
 
+// isHiddenByAnother reports whether a tree lacks a node that the revert's own writes cannot have hidden. The plan could read them all.
+func (r *Revert) isHiddenByAnother(tree Tree, expected generations) bool {
+	hasWrittenList := false
+	for path, seen := range r.seen {
+		hasWrittenList = hasWrittenList || name.IsWithin(path, ListDir) && expected[path] != seen
+	}
+	for path := range tree.unreadable {
+		if expected[path] == r.seen[path] && (!r.existed[path] || !hasWrittenList) {
+			return true
+		}
+	}
+	return false
+}
+
 // checkOpensNothing looks again, just before lists gain members, for files that others have put under them.
 func (c *Client) checkOpensNothing(ctx context.Context, plan *Revert, expected generations, opts []TreeOption) error {
 	tree, err := c.ReadTree(ctx, plan.Path, append(slices.Clone(opts), WithoutContents())...)
 	switch {
 	case errors.Is(err, ErrPermission): // the caller is among those members
 		return nil
+	case err == nil && plan.isHiddenByAnother(tree, expected):
+		return pb.Errorf(pb.Code_CONFLICT, "a list that is to gain members may guard a newer file, which the caller may not read")
 	case err == nil && plan.wouldOpenNewFile(tree, expected):
 		return pb.Errorf(pb.Code_CONFLICT, "a list that is to gain members guards a newer file")
 	}

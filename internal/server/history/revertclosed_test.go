@@ -171,6 +171,54 @@ func TestARevertOpensNoFileThatIsMadeWhileItWrites(t *testing.T) {
 	}
 }
 
+func TestARevertOpensNoFileThatItsCallerCannotRead(t *testing.T) {
+	c := startCell(t, 1, replica.Config{})
+	op, bob := c.as("op"), c.as("bob")
+	ops := bastion.ACL{Read: "ops", Write: "ops", Change: "ops"}
+	c.do(bastion.OpSetACL("/", ops), bastion.OpMkdir("/acl"), bastion.OpSetACL("/acl", ops))
+	c.do(write("/acl/ops", "op"), write("/acl/team", "alice\nbob"))
+	then := c.each("/d", writing("good"))
+	c.do(write("/acl/team", "alice"))
+	c.each("/d", writing("bad"))
+	plan, err := op.PlanRevert(c.ctx, "/", then)
+	is(t, err, nil)
+	var once sync.Once
+	_, err = op.Revert(c.ctx, plan, bastion.WithProgress(func(int) {
+		if f, _ := c.root.Fetch(c.ctx, "/d/f000"); f.Data == "good" {
+			once.Do(func() { c.do(bastion.OpCreate("/key", []byte("new")), readers("/key", "team")) })
+		}
+	}))
+	is(t, err, bastion.ErrConflict)
+	_, err = bob.Fetch(c.ctx, "/key")
+	is(t, err, bastion.ErrPermission)
+}
+
+// The revert's own change to a list might have hidden it.
+func TestKnownIssueRevertOpensAnOlderFileThatIsHiddenAfterItHasWrittenAList(t *testing.T) {
+	c := startCell(t, 1, replica.Config{})
+	op, bob := c.as("op"), c.as("bob")
+	ops := bastion.ACL{Read: "ops", Write: "ops", Change: "ops"}
+	c.do(bastion.OpSetACL("/", ops), bastion.OpMkdir("/acl"), bastion.OpSetACL("/acl", ops))
+	c.do(write("/acl/ops", "op"), write("/acl/team", "alice\nbob"), write("/key", "old"))
+	then := c.each("/d", writing("good"))
+	c.do(write("/acl/team", "alice\ncarol"))
+	c.each("/d", writing("bad"))
+	plan, err := op.PlanRevert(c.ctx, "/", then)
+	is(t, err, nil)
+	var once sync.Once
+	_, _ = op.Revert(c.ctx, plan, bastion.WithProgress(func(int) { // it fails, sooner or later
+		if f, _ := c.root.Fetch(c.ctx, "/d/f000"); f.Data == "good" {
+			once.Do(func() { c.do(write("/key", "new"), readers("/key", "team")) })
+		}
+	}))
+	knownbug.Expect(t, func() error {
+		if f, _ := bob.Fetch(c.ctx, "/key"); f.Data == "new" {
+			return errors.New("bob can read what was written while he was no member")
+		}
+		return nil
+	})
+}
+
 func TestARevertThatStopsHasLeftNoParentWithWiderWriters(t *testing.T) {
 	c := startCell(t, 1, replica.Config{})
 	alice := c.as("alice")
