@@ -151,3 +151,30 @@ func (s *State) RestoredFromRemains() error {
 	s.meta.setSavedSum(s.Sum())
 	return s.RestoredWithoutContents()
 }
+
+// ExpectSessions takes the entries that are to be applied to remains. A change can fare otherwise there than it did in the cell,
+// which shifts the later revisions. Tokens depend on those, so without this every later session's changes would be refused.
+func (s *State) ExpectSessions(batches []*pb.Batch) {
+	s.Sessions.loggedTokens = map[uint64]bool{}
+	for _, b := range batches {
+		for _, c := range b.Commands {
+			s.Sessions.loggedTokens[c.Session] = true
+		}
+	}
+}
+
+// realign returns the ID that the cell gave the session which is about to open, as far as the log shows.
+// If revisions have fallen behind the cell's it makes up for them, so that later conditions on generations hold again.
+func (st *SessionTable) realign(o *pb.Open) (id uint64) {
+	const maxShift = 1 << 12
+	next := st.meta.revision + 1
+	for shift := uint64(0); st.loggedTokens != nil && shift < maxShift; shift++ {
+		for _, id := range []uint64{next + shift, next - shift} {
+			if token := pb.Token(digest(o.Nonce, id), o.Principal); st.loggedTokens[token] && st.get(token) == nil {
+				st.meta.revision = max(st.meta.revision, id-1)
+				return id
+			}
+		}
+	}
+	return next
+}

@@ -19,6 +19,8 @@ type SessionTable struct {
 	meta     *cellMeta
 	accounts *AccountTable
 
+	loggedTokens map[uint64]bool // only in a salvage: see remains.go
+
 	byToken *hashIndex
 	byID    *btree.BTreeG[idAndSlot]
 	bySlot  []*Session // nil where free
@@ -100,6 +102,7 @@ func (st *SessionTable) open(o *pb.Open, out *Outcome) {
 		out.Reply = &pb.Reply{Error: err}
 		return
 	}
+	trueID := st.realign(o)
 	sess := &Session{ID: st.meta.nextRevision()}
 	if st.meta.version >= OwnLeaseVersion {
 		sess.Lease = time.Duration(o.Lease)
@@ -107,7 +110,7 @@ func (st *SessionTable) open(o *pb.Open, out *Outcome) {
 	if st.meta.version >= OwnGraceVersion {
 		sess.Grace = time.Duration(o.Grace)
 	}
-	for secret := digest(o.Nonce, sess.ID); sess.Token == 0 || st.get(sess.Token) != nil; secret++ {
+	for secret := digest(o.Nonce, trueID); sess.Token == 0 || st.get(sess.Token) != nil; secret++ {
 		out.Secret, sess.Token = secret, pb.Token(secret, o.Principal)
 	}
 	st.add(sess, o.Principal)

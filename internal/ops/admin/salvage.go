@@ -125,6 +125,7 @@ func (s salvager) salvage(ctx context.Context, dir string, upTo uint64, file str
 	}
 	last := source.LastEntry()
 	entries := source.EntriesAfter(r.at.Index, r.at.Term)
+	r.expectSessions(entries)
 	var leftOut []*raftpb.Entry
 	for i, e := range entries {
 		if upTo != 0 && e.GetIndex() > upTo {
@@ -138,6 +139,7 @@ func (s salvager) salvage(ctx context.Context, dir string, upTo uint64, file str
 			return Salvaged{}, &EntryError{e.GetIndex(), err, e.GetIndex() - 1}
 		}
 	}
+	result.Warnings = append(result.Warnings, r.describeRefused()...)
 	result.Term, result.Index, result.LogIndex = r.at.Term, r.at.Index, last.GetIndex()
 	if last.GetTerm() > result.Term && result.Index != upTo {
 		result.Warnings = append(result.Warnings, fmt.Sprintf(laterTermWarning, last.GetTerm(), last.GetIndex()))
@@ -210,6 +212,7 @@ type replay struct {
 	// remains stand for the store's records if some of those are lost, and losses say which.
 	remains state.Remains
 	losses  []string
+	refused map[string]bool // the paths in the changes that have failed on those remains
 
 	storedIndex    uint64          // where it began
 	sums           map[uint64]bool // all that the state has had since
@@ -290,7 +293,7 @@ func (r *replay) apply(e *raftpb.Entry) (err error) {
 	if r.early {
 		r.state.AdaptEarlyEntry(batch)
 	}
-	r.state.Apply(entry.Term, batch)
+	r.noteRefused(batch, r.state.Apply(entry.Term, batch))
 	if batch.Audit != nil {
 		r.state.Audit(batch.Audit) // the sum covers where the next begins
 	}

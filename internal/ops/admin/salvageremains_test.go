@@ -23,6 +23,11 @@ import (
 
 // manyNodes returns the stopped replica of a cell of one. Each file has been written in two of its tables, and its log has one more.
 func manyNodes(ctx context.Context, t *testing.T) crashed {
+	return manyNodesAnd(ctx, t, func(*bastion.Client, string) {})
+}
+
+// manyNodesAnd is manyNodes with more changes, which are only in the log.
+func manyNodesAnd(ctx context.Context, t *testing.T, change func(c *bastion.Client, addrs string)) crashed {
 	cell := expect.That(testcell.Start(1, replica.Config{})).OK(t)
 	defer func() { must(t, cell.Close()) }()
 	c := expect.That(bastion.Dial(ctx, cell.Addrs())).OK(t)
@@ -43,6 +48,7 @@ func manyNodes(ctx context.Context, t *testing.T) crashed {
 		result.cfg.Dir = filepath.Join(t.TempDir(), "data")
 		must(t, errors.Join(os.CopyFS(result.cfg.Dir, os.DirFS(cell.Configs[0].Dir)), cell.Restart(0)))
 	}
+	change(c, cell.Addrs())
 	result.files["/logged"] = "last"
 	write(ctx, t, c, "/logged", "last")
 	log := filepath.Join(result.cfg.Dir, "raft-log")
@@ -163,5 +169,31 @@ func TestSalvageSurvivesGarbageThatPassesForOneWrongByte(t *testing.T) {
 			}
 		}
 		must(t, os.WriteFile(path, sound, 0o600))
+	}
+}
+
+func TestSalvageKeepsLaterSessionsWritesAfterAChangeHasFaredOtherwise(t *testing.T) {
+	t.Parallel()
+	for name, first := range map[string]bastion.Op{"fails": bastion.OpDelete("/d20/f10"), "succeeds": bastion.OpCreate("/d20/f10", nil)} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ctx := withLongTimeout(t)
+			disk := manyNodesAnd(ctx, t, func(c *bastion.Client, addrs string) {
+				_, _ = c.Commit(ctx, first) // one of the two fails
+				later := expect.That(bastion.Dial(ctx, addrs)).OK(t)
+				write(ctx, t, later, "/d39/f00", "later")
+				must(t, later.Close())
+			})
+			disk.spoil(t, "newer/d20/f10", 64)
+			backup := filepath.Join(t.TempDir(), "backup")
+			said := expect.That(SalvageSoundFiles(ctx, disk.cfg.Dir, backup, nil)).OK(t).Warnings
+			if name == "fails" && !strings.Contains(strings.Join(said, ""), `change to "/d20/f10" failed`) {
+				t.Errorf("it says %q", said)
+			}
+			c, _ := startRestored(ctx, t, backup)
+			if f := expect.That(c.Fetch(ctx, "/d39/f00")).OK(t); f.Data != "later" {
+				t.Errorf("the file has %.20q", f.Data)
+			}
+		})
 	}
 }
