@@ -53,6 +53,41 @@ func TestAPrincipalGetsNoMoreTurnsForHavingMoreSessions(t *testing.T) {
 	}
 }
 
+func TestAProxyIsSharedOnlyWhileTheMasterSaysSo(t *testing.T) {
+	const sessions = 3000
+	w := newTenants(sessions)
+	w.FromReplica("r1", &pb.Downlink{Epoch: 1, Shared: true})
+	for id := range ClientID(sessions) {
+		w.ask(id, writeOf(1, nil))
+	}
+	if w.callers(); !w.Shared() {
+		t.Error("it is not shared while others call on the master")
+	}
+	w.FromReplica("r1", &pb.Downlink{Epoch: 1, Taken: fullBatches})
+	w.Tick(clock.Instant(time.Second))
+	if sent := len(w.callers()); sent != fullBatches*maxBatchCalls || w.Shared() {
+		t.Errorf("once the principal was alone, %d calls were sent; it is shared: %v", sent, w.Shared())
+	}
+}
+
+func TestACallFromBeforeTheLastTickDoesNotStopASharedProxy(t *testing.T) {
+	const sessions = 3000
+	w := newTenants(sessions)
+	w.hurry(bystander)
+	for id := range ClientID(sessions) {
+		w.ask(id, writeOf(1, nil))
+	}
+	w.ask(bystander, &pb.Request{Id: 1, Read: &pb.Read{Name: "/"}})
+	w.callers()
+	w.Tick(clock.Instant(40 * time.Millisecond))
+	w.callers()
+	w.FromReplica("r1", &pb.Downlink{Epoch: 1, Taken: fullBatches})
+	w.ask(0, writeOf(2, nil)) // its time is zero
+	if len(w.callers()) == 0 {
+		t.Error("nothing was sent for a credit")
+	}
+}
+
 func TestAFullProxyTakesOtherPrincipalsCallsAndReleases(t *testing.T) {
 	const sessions = 3000
 	w := newTenants(sessions)
