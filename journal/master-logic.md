@@ -96,3 +96,4 @@ So the master has a thirtieth of the wait, and the rest is in the links, the pro
 Once its shards left their steps too, seed 78 took another course, and failed L5: a session expired though only replicas had faults. Three pauses of the only replica had followed one another, for 5.9 s in all,
 and the session had a lease of 0.6 s and a grace period of 5. So the master was right. The check assumes that a grace period outlasts the faults, and used to be saved by the client's having given up by then.
 Since [L6](../internal/core/RULES.md) a client may wait on. The check now excuses an expiry only if the master was paused for the cell's whole grace period after the lease had ended. The seed and its faults are unchanged.
+An independent review found that this also excused [a real bug](bugs/held-keepalive-after-a-pause.md): on the program that had it, seed 196 now passed. So the pauses must be in that master's term, with no KeepAlive of the session in between. Seed 196 fails there again.

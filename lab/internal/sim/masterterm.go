@@ -25,6 +25,8 @@ type masterTerm struct {
 	lastServed time.Duration // when it made the last answer that it has let out
 	graceUntil time.Duration // inherited sessions have their leases beyond it
 	graceFrom  time.Duration // or beyond their own grace periods, counted from this
+
+	keepAlives map[uint64][]time.Duration // when each session's reached it, in runs where only replicas fail
 }
 
 // followTerm notes an entry that begins a term.
@@ -159,7 +161,7 @@ func (l *ledger) checkExpiry(token uint64) {
 		l.fail("P6", "session %d has expired, but was promised a lease until %v", id, l.promised[token])
 	case id <= o.inherited && l.now+rounding < graceUntil:
 		l.fail("P6", "session %d has expired in the grace period of term %d, which lasts until %v", id, o.term, graceUntil)
-	case l.settings.replicaFaultsOnly && c != nil && c.up && !c.session.Finished() && !o.sleptThroughGrace(l.promised[token]):
+	case l.settings.replicaFaultsOnly && c != nil && c.up && !c.session.Finished() && !o.sleptThroughGrace(token, l.promised[token], l.now):
 		l.fail("L5", "session %d of %s has expired, though only replicas and their links have failed", id, c.name)
 	}
 	l.checkProxyGrace(token)
@@ -168,10 +170,33 @@ func (l *ledger) checkExpiry(token uint64) {
 	}
 }
 
-// sleptThroughGrace reports whether the master has been paused for the cell's whole grace period since a lease ended. No one
-// fault is that long, but several can follow one another. The client may then still be waiting, but that binds no master (L6).
-func (o *masterTerm) sleptThroughGrace(leaseEnd time.Duration) bool {
-	return o.master != nil && leaseEnd != 0 && o.master.pausedSince(leaseEnd) >= time.Duration(o.longest.Grace)
+// noteKeepAlive takes one that has reached the latest master.
+func (l *ledger) noteKeepAlive(token uint64, at time.Duration) {
+	if !l.settings.replicaFaultsOnly {
+		return
+	}
+	o := l.masterTerms[len(l.masterTerms)-1]
+	if o.keepAlives == nil {
+		o.keepAlives = map[uint64][]time.Duration{}
+	}
+	o.keepAlives[token] = append(o.keepAlives[token], at)
+}
+
+// sleptThroughGrace reports whether, since a session's lease ended, the master has been paused in office for the cell's whole grace period
+// with no KeepAlive of that session in between. No one fault is that long, but several can follow one another.
+// The client may then still be waiting, but that binds no master (L6).
+func (o *masterTerm) sleptThroughGrace(token uint64, leaseEnd, now time.Duration) bool {
+	if o.master == nil || leaseEnd == 0 {
+		return false
+	}
+	from := max(leaseEnd, o.from)
+	for _, until := range append(o.keepAlives[token], now) {
+		if o.master.pausedSince(from)-o.master.pausedSince(until) >= time.Duration(o.longest.Grace) {
+			return true
+		}
+		from = max(from, until)
+	}
+	return false
 }
 
 // endDelay holds an expired holder's claim, which may be nil, to its lock-delay.

@@ -49,6 +49,7 @@ func (l *ledger) observeUplink(r *replica, proxy uint64, up *pb.Uplink) {
 	for _, token := range up.KeepAlives.GetSessions() {
 		h := &lastContact{proxy: up.ProxyId, epoch: up.Epoch, reachedUntil: at, grace: l.graceOf(token, time.Duration(l.state.Leases().GetGrace()))}
 		l.replaceContact(token, h)
+		l.noteKeepAlive(token, at)
 		r.heard = append(r.heard, token)
 	}
 	if up.Echo {
