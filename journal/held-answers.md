@@ -5,8 +5,9 @@
 A quarter of `region` keeps 26 of a machine's 32 cores busy, and its worst seconds are those in which a popular file is written.
 In `fanout` the last of 30,000 watchers takes 1.17 times etcd's time, against a mark of 0.5.
 
-**In short.** A fan-out now takes 5% fewer of a proxy's writes, and the rule that forced news out in 1.8 s is gone.
-**No wait was shown to be shorter, and no mark is met.** Six other changes gained nothing that could be measured.
+**In short.** Held answers saved 5% of a proxy's writes in a fan-out, and shortened no wait. The worst second of a small `region` was worse in five pairs of five, late clients that sent no KeepAlive were told after 4.6 s,
+and the protocol gained a field. **So they were taken out again,** and are in git as "relay: send a held answer with its client's renewal, or when it reads the name". "Now" and "as kept" below mean that commit.
+Six other changes gained nothing that could be measured. No mark is met.
 
 ## Where the time goes
 
@@ -35,7 +36,7 @@ By arithmetic 250,000 of the 350,000 frames in a second are KeepAlives and renew
 [Three are the least](notice.md#what-a-watcher-costs) while no client may read the new value before all have dropped the old.
 A client that was sent the value with the invalidation would still have to be told of the commit.
 
-## Kept
+## Held answers
 
 `relay/heldanswer.go` gives each waiting answer to its client's record, so that it can leave before its turn.
 

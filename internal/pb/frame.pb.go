@@ -582,11 +582,8 @@ type ClientFrame struct {
 	// With keep_alive: the sender will cache nothing by the renewal, and wants it even if another connection of the
 	// session has sent a newer KeepAlive meanwhile. Without it, or at release 0.7, only the newest's connection is answered.
 	SessionLeaseOnly bool `protobuf:"varint,8,opt,name=session_lease_only,json=sessionLeaseOnly,proto3" json:"session_lease_only,omitempty"`
-	// With receipt: once the answer to a long poll is in the sender's cache, it ends its reads of that name from there. So a
-	// proxy that has such an answer for it may send that, and refuse the read as OVERLOADED.
-	ReadsFromPolls bool `protobuf:"varint,9,opt,name=reads_from_polls,json=readsFromPolls,proto3" json:"reads_from_polls,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ClientFrame) Reset() {
@@ -692,13 +689,6 @@ func (x *ClientFrame) GetReceipt() bool {
 func (x *ClientFrame) GetSessionLeaseOnly() bool {
 	if x != nil {
 		return x.SessionLeaseOnly
-	}
-	return false
-}
-
-func (x *ClientFrame) GetReadsFromPolls() bool {
-	if x != nil {
-		return x.ReadsFromPolls
 	}
 	return false
 }
@@ -1236,7 +1226,7 @@ const file_frame_proto_rawDesc = "" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\"1\n" +
 	"\aAddress\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04addr\x18\x02 \x01(\tR\x04addr\"\xba\x03\n" +
+	"\x04addr\x18\x02 \x01(\tR\x04addr\"\x90\x03\n" +
 	"\vClientFrame\x12/\n" +
 	"\brequests\x18\x01 \x03(\v2\x13.bastion.v1.RequestR\brequests\x12\x1d\n" +
 	"\n" +
@@ -1249,8 +1239,7 @@ const file_frame_proto_rawDesc = "" +
 	"\rlast_fragment\x18) \x01(\bR\flastFragment\x12'\n" +
 	"\x0freply_allowance\x18* \x01(\rR\x0ereplyAllowance\x12\x18\n" +
 	"\areceipt\x18\a \x01(\bR\areceipt\x12,\n" +
-	"\x12session_lease_only\x18\b \x01(\bR\x10sessionLeaseOnly\x12(\n" +
-	"\x10reads_from_polls\x18\t \x01(\bR\x0ereadsFromPolls\"\xd6\x06\n" +
+	"\x12session_lease_only\x18\b \x01(\bR\x10sessionLeaseOnly\"\xd6\x06\n" +
 	"\vServerFrame\x12+\n" +
 	"\areplies\x18\x01 \x03(\v2\x11.bastion.v1.ReplyR\areplies\x12-\n" +
 	"\arenewal\x18\x02 \x01(\v2\x13.bastion.v1.RenewalR\arenewal\x12>\n" +

@@ -556,16 +556,6 @@ func (m *ClientFrame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
-	if m.ReadsFromPolls {
-		i--
-		if m.ReadsFromPolls {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x48
-	}
 	if m.SessionLeaseOnly {
 		i--
 		if m.SessionLeaseOnly {
@@ -1373,9 +1363,6 @@ func (m *ClientFrame) SizeVT() (n int) {
 		n += 2
 	}
 	if m.SessionLeaseOnly {
-		n += 2
-	}
-	if m.ReadsFromPolls {
 		n += 2
 	}
 	l = len(m.Fragment)
@@ -3082,26 +3069,6 @@ func (m *ClientFrame) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SessionLeaseOnly = bool(v != 0)
-		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReadsFromPolls", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ReadsFromPolls = bool(v != 0)
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Fragment", wireType)

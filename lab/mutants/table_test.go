@@ -241,10 +241,8 @@ var table = []mutant{
 		edit("C11-confirmedAt", " && in.number == read.Interest", "")},
 	{"C11", "an interest is taken to have outlasted the file", catcher{"relay", "TestErrorsAndLeaveToCacheANewFileAreNotShared"},
 		edit("C11-suitsAnother", "a.Stat.Instance <= confirmedAt", "true")},
-	{"C4", "a read takes a poll's answer that is no cache hit", catcher{"session", "TestReadTakesAPollsAnswerOnlyAsACacheHit"},
-		edit("C4-finishSharedRead", "r.current(r.lease.now, e, c.request.Read.StatOnly)", "e.answer")},
 	{"F3", "an answer that waited its turn follows the call to the next master", catcher{"relay", "TestAnswerThatWaitsItsTurnIsDroppedOnceTheNextMasterIsAsked"},
-		edit("F3-sendHeld", "held.uplink != r.uplink.number", "held.uplink == 0")},
+		edit("F3-deliverNews", "r.uplink.number == link", "link > 0")},
 
 	{"C12", "a proxy does not wait for the notice that was taken", catcher{"relay", "TestNoticeIsWaitedOutFromItsAcknowledgement"},
 		skip("C12-awaitNotice")},

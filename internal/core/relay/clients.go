@@ -75,9 +75,6 @@ type client struct {
 	roundTrip                time.Duration  // likewise: the least that the network takes
 	lane                     *lane          // likewise
 	givesReceipts            bool           // likewise
-	held                     []*call        // those with a heldAnswer, oldest first; some may have been sent since
-	firstHeld                [1]*call       // its memory, while it has only one
-	readsFromPolls           bool           // see ClientFrame
 	unsent                   unsent         // the uplink's
 	waiting                  waitingChanges // likewise
 	lastPingPeriod           clock.Instant  // the busyDetector's
@@ -100,7 +97,6 @@ type call struct {
 	arrivedAt event
 	shared    *sharedRead // nil unless other reads may wait for its answer
 	others    uint32      // how many did when it was queued
-	held      *heldAnswer // nil unless its answer is here, and has yet to be sent
 }
 
 // A callRef names a call by its id, so that the call is freed if its client leaves.
@@ -140,7 +136,6 @@ func (t *clientTable) remove(id ClientID) {
 	}
 	c.tenant.clients--
 	c.calls, c.opening = smallMap[*call]{}, nil
-	c.held, c.firstHeld[0] = nil, nil
 	c.unsent.dropCalls() // it may stay in the uplink's queues for a while
 }
 

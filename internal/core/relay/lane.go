@@ -33,9 +33,8 @@ func (l *lane) wake(tick uint64) {
 	l.usedAt = tick
 }
 
-// noteReply earns room only while frames wait for it, or the last replies to one fan-out would leave too much for the next.
 func (l *lane) noteReply(frames int, growth float64) {
-	if isInUse := len(l.turns) > 0 && float64(2*(l.out+fanoutPart)) >= l.earned; isInUse || growth < 0 {
+	if isInUse := float64(2*(l.out+fanoutPart)) >= l.earned; isInUse || growth < 0 {
 		l.earned = max(l.earned+growth*float64(frames), 0)
 	}
 	l.out = max(l.out-frames, 0)

@@ -2,7 +2,6 @@ package relay
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -30,10 +29,7 @@ func newLateFleet(t *testing.T, tenants, others ClientID, delay func(ClientID) t
 	return f
 }
 
-func (f *lateFleet) ToClient(id ClientID, frame *pb.ServerFrame, _ bool) {
-	if len(frame.Invalidations)+len(frame.Renewal.GetUnacknowledged()) == 0 && !frame.WantsReceipt {
-		return
-	}
+func (f *lateFleet) ToClient(id ClientID, _ *pb.ServerFrame, _ bool) {
 	at := f.time.Add(lateStep + f.delay(id))
 	f.acks[at] = append(f.acks[at], id)
 	f.toldAt[id] = f.time
@@ -51,25 +47,21 @@ func (f *lateFleet) startTelling(first, last ClientID) {
 func (f *lateFleet) runUntilTold(id ClientID) time.Duration {
 	began := f.time
 	for f.toldAt[id] == 0 && f.time.Sub(began) < time.Minute {
-		f.step()
+		f.time = f.time.Add(lateStep)
+		if f.time.Sub(1)%(10*time.Millisecond) == 0 {
+			f.Tick(f.time)
+		}
+		for _, from := range f.acks[f.time] {
+			if f.Handle(from) != nil {
+				f.send(from, &pb.ClientFrame{Acks: []*pb.Ack{{Epoch: f.epoch, Id: 1}}, Receipt: true})
+			}
+		}
+		for f.FanningOut() {
+			f.FanOut(f.time)
+		}
 	}
 	f.t.Logf("it took %v", f.time.Sub(began))
 	return f.time.Sub(began)
-}
-
-func (f *lateFleet) step() {
-	f.time = f.time.Add(lateStep)
-	if f.time.Sub(1)%(10*time.Millisecond) == 0 {
-		f.Tick(f.time)
-	}
-	for _, from := range f.acks[f.time] {
-		if f.Handle(from) != nil {
-			f.send(from, &pb.ClientFrame{Acks: []*pb.Ack{{Epoch: f.epoch, Id: 1}}, Receipt: true})
-		}
-	}
-	for f.FanningOut() {
-		f.FanOut(f.time)
-	}
 }
 
 // mostlyLate leaves a few prompt, so that the delay is not that of distance.
@@ -108,41 +100,10 @@ func TestClientsThatBecomeLateAreAllToldWithinACacheLease(t *testing.T) {
 		}
 		return mostlyLate(id)
 	})
-	f.invalidate(1, "/f")
-	if took := f.runWithKeepAlives(func() bool { return len(f.acknowledged) > 0 }); took >= cacheLease {
-		t.Errorf("the invalidation took %v", took)
+	f.startTelling(1, clients)
+	if took := f.runUntilTold(clients); took >= cacheLease {
+		t.Errorf("it took %v", took)
 	}
-	for id := range ClientID(clients) {
-		if f.toldAt[id+1] == 0 {
-			t.Fatalf("client %d was waited out", id+1)
-		}
-		f.poll(id + 1)
-	}
-	for len(f.calls) > 0 {
-		f.reply(fileAt(10, 11))
-	}
-	isAnswered := func() bool {
-		return !slices.ContainsFunc(f.lists.all, func(c *client) bool { return c.calls.len() > 0 })
-	}
-	if took := f.runWithKeepAlives(isAnswered); took >= cacheLease {
-		t.Errorf("the answers took %v", took)
-	}
-}
-
-// runWithKeepAlives returns how long it takes until done, while the master renews each client as often as it would ask.
-func (f *lateFleet) runWithKeepAlives(done func() bool) time.Duration {
-	ticks := int(testLeases.RenewalInterval(0) / (10 * time.Millisecond))
-	began := f.time
-	for tick := 0; !done() && f.time.Sub(began) < time.Minute; tick++ {
-		for id := tick % ticks; id < f.clients.len(); id += ticks {
-			f.send(ClientID(id+1), &pb.ClientFrame{KeepAlive: int64(f.time)})
-		}
-		for range 10 * time.Millisecond / lateStep {
-			f.step()
-		}
-		f.say(&pb.Downlink{Renewed: f.lastKeepAlives.KeepAlives, Leases: testLeases})
-	}
-	return f.time.Sub(began)
 }
 
 func TestOnePrincipalsLateAcknowledgementsDoNotSlowAnothersFanouts(t *testing.T) {

@@ -20,8 +20,9 @@ const (
 	unqueuedFrames = 4
 	// Past maxUnsentFrames a new fan-out is sent at once, which slows the link that brought it.
 	maxUnsentFrames = 1 << 18
-	// Whatever the window, a part of news goes in each tick. With no reply to go by, so many do.
-	blindParts = 6
+	// Whatever the window, news goes within dueTicks, a little under the usual cache lease, if maxAssuredParts in each tick will do.
+	dueTicks        = 180
+	maxAssuredParts = 6
 )
 
 type fanoutQueue struct {
@@ -34,6 +35,7 @@ type fanoutQueue struct {
 
 	unsent    int // frames, in all of them
 	sentParts int // of news in its turn, since the last Tick
+	lateTicks int // for which there has been news to send
 }
 
 type fanoutTurns []fanout
@@ -188,21 +190,25 @@ func (q *fanoutQueue) noteReply(now clock.Instant, c *client) {
 	q.notePrompt(l)
 }
 
-// tick sees that every lane's news moves, however slow or silent the clients. It need not see that all arrives in time:
-// a client's renewal takes its news along (heldanswer.go), and on a full machine that is much the cheapest way.
+// tick sees that news moves, however slow or silent the clients. While some reply it sends only the parts that it must if all
+// are to go when due, since every proxy's come on top of the window, and a dozen proxies that sent four would swamp a full machine.
 func (q *fanoutQueue) tick() {
 	q.window.tick(len(q.news) == 0)
 	for sent := 0; sent < firstFrames && len(q.calls) > 0; {
 		sent += q.sendCalls()
 	}
-	least := 1
+	needed := q.unsent / fanoutPart / max(dueTicks-q.lateTicks, 1)
 	if q.window.isBlind() {
-		least = blindParts
+		needed = maxAssuredParts
 	}
-	for q.sentParts < least && len(q.news) > 0 {
+	for q.sentParts < min(max(needed, 1), maxAssuredParts) && len(q.news) > 0 {
 		q.sendNews()
 	}
 	q.sentParts = 0
+	q.lateTicks++
+	if len(q.news) == 0 {
+		q.lateTicks = 0
+	}
 }
 
 // FanningOut reports whether FanOut has anything to send now.

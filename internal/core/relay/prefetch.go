@@ -23,16 +23,6 @@ func prefetchCachers(cachers []*wideCacher, i int) {
 	}
 }
 
-// prefetchReads is the same for reads that wait, and their calls.
-func prefetchReads(reads []waitingRead, i int) {
-	for _, next := range prefetch.Next(reads, i) {
-		prefetch.Object(next.client)
-	}
-	for _, next := range prefetch.Next(reads, i) {
-		prefetch.Object(next.client.findCall(next.id))
-	}
-}
-
 // prefetchReplies is the same for the first call that each reply answers.
 func (t *clientTable) prefetchReplies(replies []*pb.Replies, i int) {
 	clients, ids := make([]uint64, 0, prefetch.Batch), make([]uint64, 0, prefetch.Batch)

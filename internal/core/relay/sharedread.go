@@ -18,6 +18,7 @@ import (
 	"github.com/tallowmere/bastion/internal/clock"
 	"github.com/tallowmere/bastion/internal/name"
 	"github.com/tallowmere/bastion/internal/pb"
+	"github.com/tallowmere/bastion/internal/prefetch"
 )
 
 const (
@@ -140,43 +141,33 @@ func (r *Relay) finishShared(sent *call, reply *pb.Reply) {
 	})
 	r.sendNewest(s)
 	link, key := r.uplink.number, pb.InterestKey(r.id, s.question.name)
+	finish := r.answerCaller
 	if s.question.wait {
-		r.holdForWatchers(earlier, &heldAnswer{reply: reply, uplink: link, sharedKey: key})
-		return
+		finish = r.answerWatcher
 	}
-	r.fanouts.startCalls(len(earlier), func(i int) {
-		prefetchReads(earlier, i)
+	send := func(i int) {
+		for _, next := range prefetch.Next(earlier, i) {
+			prefetch.Object(next.client)
+		}
+		for _, next := range prefetch.Next(earlier, i) {
+			prefetch.Object(next.client.findCall(next.id))
+		}
 		c, k := earlier[i].client, earlier[i].call()
-		// A call that has been sent again since must have only one reply.
-		if k != nil && r.uplink.number == link && r.shareAnswer(c, k, reply, key) {
-			r.answerCaller(c, k, reply)
-		}
-	})
-}
-
-// holdForWatchers makes a fan-out of an answer that long polls share.
-func (r *Relay) holdForWatchers(polls []waitingRead, answer *heldAnswer) {
-	for i, w := range polls {
-		prefetchReads(polls, i)
-		if k := w.call(); k != nil {
-			w.client.hold(k, answer)
+		switch {
+		case k == nil, r.uplink.number != link: // then it has been sent again, and must have only one reply
+		case suitsAnother(reply.Answer, r.confirmedAt(c, key, k.Read)):
+			r.stats.SharedReads++
+			finish(c, k, reply)
+		default:
+			k.queuedAt = r.now
+			r.uplink.queueCall(r.now, c, k)
 		}
 	}
-	r.fanouts.startNews(len(polls), func(i int) *client { return polls[i].client }, func(i int) {
-		prefetchReads(polls, i)
-		r.sendHeld(polls[i].client, polls[i].call(), true)
-	})
-}
-
-// shareAnswer reports whether a call may be given the reply to another's read of a name. If not it queues the call for the master.
-func (r *Relay) shareAnswer(c *client, k *call, reply *pb.Reply, key uint64) bool {
-	if suitsAnother(reply.Answer, r.confirmedAt(c, key, k.Read)) {
-		r.stats.SharedReads++
-		return true
+	if s.question.wait {
+		r.fanouts.startNews(len(earlier), func(i int) *client { return earlier[i].client }, send)
+	} else {
+		r.fanouts.startCalls(len(earlier), send)
 	}
-	k.queuedAt = r.now
-	r.uplink.queueCall(r.now, c, k)
-	return false
 }
 
 // suitsAnother reports whether an answer, which may be nil, will do for a session whose interest was confirmed at a version.

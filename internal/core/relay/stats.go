@@ -33,8 +33,7 @@ func (r *Relay) Stats() Stats {
 
 func (s *Stats) countReply(r *pb.Reply) {
 	s.FileBytes += uint64(len(r.Answer.GetContents()))
-	isFailure := r.Error != nil && r != errAnswered
-	if isFailure && uint(r.Error.Code) < uint(len(s.Errors)) {
+	if r.Error != nil && uint(r.Error.Code) < uint(len(s.Errors)) {
 		s.Errors[r.Error.Code]++
 	}
 }

@@ -95,7 +95,6 @@ func (r *Relay) FromHandle(now clock.Instant, c Handle, f *pb.ClientFrame) {
 	}
 	if len(f.Acks) > 0 || f.Receipt {
 		c.givesReceipts = f.Receipt
-		c.readsFromPolls = f.ReadsFromPolls
 		r.fanouts.noteReply(now, c)
 	}
 	for _, ack := range f.Acks[:min(len(f.Acks), c.pendingAcks)] { // so that a flood goes no further
@@ -123,7 +122,7 @@ func (r *Relay) startCall(c *client, request *pb.Request) {
 		r.sendReply(c, request.Id, errSecondOpen)
 		return
 	}
-	if c.findCall(request.Id) != nil || r.answerFromHeld(c, request) {
+	if c.findCall(request.Id) != nil {
 		return
 	}
 	if request.Open != nil {

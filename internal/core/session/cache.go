@@ -37,13 +37,13 @@ type entry struct {
 	onProbation    bool  // a read made the entry, and it has had no hit (doorkeeper.go)
 
 	// The rest belongs to the reader. The cache only asks whether the entry is idle.
-	interestSent bool          // a read has carried it
-	isRead       bool          // by the application, and not only by watches
-	pendingReads int32         // calls and revalidations that have not finished
-	sharedRead   *Call         // one of the application's that is under way, for which later ones wait; or nil
-	waiters      []*Call       // the reads that wait to see if its answer is kept
-	revalidation *revalidation // unless nil, it is queued for this
-	watchers     watchGroup
+	interestSent  bool          // a read has carried it
+	isRead        bool          // by the application, and not only by watches
+	hasSharedRead bool          // one of the application's is under way, for which later ones wait
+	pendingReads  int32         // calls and revalidations that have not finished
+	waiters       []*Call       // the reads that wait to see if its answer is kept
+	revalidation  *revalidation // unless nil, it is queued for this
+	watchers      watchGroup
 }
 
 // idle reports whether nothing needs the entry, so that it may be dropped.

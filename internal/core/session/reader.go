@@ -80,7 +80,7 @@ func (r *reader) read(name string, statOnly bool, done func(*Answer, error)) *Ca
 		c := r.join(e, &r.revalidations.add(e).reads, statOnly, done)
 		r.revalidate()
 		return c
-	case e.sharedRead != nil:
+	case e.hasSharedRead:
 		return r.join(e, &e.waiters, statOnly, done)
 	}
 	return r.startSharedRead(e, statOnly, done)
@@ -135,23 +135,12 @@ func (r *reader) newRead(e *entry, kind readKind, known *Answer, w *window, done
 
 // startSharedRead sends a read for which later reads of the entry will wait.
 func (r *reader) startSharedRead(e *entry, statOnly bool, done func(*Answer, error)) *Call {
-	e.sharedRead = r.newRead(e, readKind{statOnly: statOnly}, e.lastAnswer(statOnly), &r.calls.reads, func(a *Answer, err error) {
-		e.sharedRead = nil
+	e.hasSharedRead = true
+	return r.calls.submit(r.newRead(e, readKind{statOnly: statOnly}, e.lastAnswer(statOnly), &r.calls.reads, func(a *Answer, err error) {
+		e.hasSharedRead = false
 		done(a, err)
 		r.resumeWaiters(e)
-	})
-	return r.calls.submit(e.sharedRead)
-}
-
-// finishSharedRead ends an entry's read of a file as a cache hit, if a poll has been answered first.
-func (r *reader) finishSharedRead(e *entry) {
-	c := e.sharedRead
-	if c == nil || c.listing != nil {
-		return
-	}
-	if a := r.current(r.lease.now, e, c.request.Read.StatOnly); a != nil { // mutant:C4-finishSharedRead
-		r.finishFromCache(c, a)
-	}
+	}))
 }
 
 // join makes a read that is not sent, but waits among others.
@@ -184,7 +173,7 @@ func (r *reader) resume(e *entry, reads []*Call) {
 	}
 }
 
-// finishFromCache gives a read an answer that the cache has.
+// finishFromCache gives a read that was never sent an answer that the cache has.
 func (r *reader) finishFromCache(c *Call, a *Answer) {
 	c.knowListing(a)
 	c.known = a

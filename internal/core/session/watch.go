@@ -131,7 +131,6 @@ func (r *reader) poll(e *entry) {
 		}
 		g.poll = nil
 		r.notifyWatches(e, a, err)
-		r.finishSharedRead(e)
 		if g.needsPoll(r.cache.validAnswer(e)) {
 			r.poll(e)
 		}
