@@ -89,6 +89,11 @@ A page is marked **superseded** where a later one replaced its design. Pages nam
 | [replace-or-copy](replace-or-copy.md) | a restore is told which it is, and a caller that meets both cells never picks by chance |
 | [stages](stages.md) | a master on many cores: its stages, the models of their races, and what each step gained |
 | [master-waits](master-waits.md) | what a busy master waited for: stops of the shards, threads, and fetches from the store; where its CPU goes in a region's burst, and four cures |
+| [busy-log](busy-log.md) | entries, polls and proxies' turns follow the load, not the count of sessions; spare followers |
+| [master-logic](master-logic.md) | what the shards, the coordinator, Plan and Install cost for each call, and each change's own gain |
+| [link-costs](link-costs.md) | what links, allocation and the collector cost a busy master; memory that is used again, and writers that rest |
+| [places](places.md) | contents are read without a search, flushes gather before a compaction, and trimming is cheaper |
+| [held-answers](held-answers.md) | seven changes to the proxy and the client, none of which was kept |
 | [plan-and-install](plan-and-install.md) | an entry is decided beside the readers, against an overlay and checked guesses; what each kind of change costs |
 | [trailing](trailing.md) | the index of children and the feeds' record are brought up to date by whoever needs them first |
 | [uncached-names](uncached-names.md) | a write to a name that nobody caches invalidates nothing, and which commands still must |
