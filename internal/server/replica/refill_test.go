@@ -42,6 +42,7 @@ func startWithLargeLaggard(t *testing.T) (context.Context, *testcell.Cell) {
 		_, err := c.Write(ctx, "/filler", make([]byte, 200<<10))
 		must(t, err)
 	}
+	awaitCutLogs(ctx, t, cell.Replicas[:2]...)
 	cell.Configs[2].MemoryBytes = 1 << 20
 	must(t, c.Close())
 	return ctx, cell
@@ -146,6 +147,7 @@ func TestSnapshotWhoseConnectionBreaksIsResumed(t *testing.T) {
 	}
 	_, err := c.Write(ctx, "/filler", make([]byte, 200<<10))
 	must(t, err)
+	awaitCutLogs(ctx, t, cell.Replicas[:2]...)
 	must(t, cell.Restart(2))
 	r := cell.Replicas[2]
 	transfers, breaks := map[uint64]bool{}, 0

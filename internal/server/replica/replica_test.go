@@ -56,6 +56,18 @@ func awaitWhole(t *testing.T, cell *testcell.Cell) {
 	must(t, err)
 }
 
+// awaitCutLogs waits until replicas that are to keep 64 KiB of log, and have been sent over 4 MiB, have dropped most of it.
+// They do that only once their stores have been flushed. Until then one that was away needs no snapshot.
+func awaitCutLogs(ctx context.Context, t *testing.T, replicas ...*replica.Replica) {
+	t.Helper()
+	for _, r := range replicas {
+		for r.LogBytes() > 2<<20 {
+			must(t, ctx.Err())
+			time.Sleep(10 * time.Millisecond)
+		}
+	}
+}
+
 func contents(i int) string { return strings.Repeat(fmt.Sprint(i), 50_000) }
 
 func TestReplicaThatWasAwayCatchesUpBySnapshot(t *testing.T) {
@@ -67,6 +79,7 @@ func TestReplicaThatWasAwayCatchesUpBySnapshot(t *testing.T) {
 				_, err := c.Write(ctx, fmt.Sprint("/", i), []byte(contents(i)))
 				must(t, err)
 			}
+			awaitCutLogs(ctx, t, cell.Replicas[:2]...)
 			if wiped {
 				must(t, os.RemoveAll(cell.Configs[2].Dir))
 			}
@@ -92,6 +105,7 @@ func TestReplicaWhoseDiskWasBrieflyFullTakesTheNextSnapshot(t *testing.T) {
 		_, err := c.Write(ctx, fmt.Sprint("/", i), []byte(contents(i)))
 		must(t, err)
 	}
+	awaitCutLogs(ctx, t, cell.Replicas[:2]...)
 	var failed atomic.Bool
 	cell.Configs[2] = replica.OnDisk(cell.Configs[2], fullForOneSnapshot(cell.Configs[2].Dir, &failed))
 	must(t, cell.Restart(2))

@@ -116,6 +116,7 @@ func TestSnapshotThatLacksAFileIsRefusedAndItsSenderRepaired(t *testing.T) {
 	}
 	master := cell.Replicas[2]
 	awaitStored(ctx, t, master)
+	awaitCutLogs(ctx, t, master)
 	must(t, master.Forge(storage.Record{Key: []byte(nodeKind + "/small"), Delete: true}))
 	must(t, cell.Restart(0))
 	select {
