@@ -161,7 +161,7 @@ func (l *ledger) checkExpiry(token uint64) {
 		l.fail("P6", "session %d has expired, but was promised a lease until %v", id, l.promised[token])
 	case id <= o.inherited && l.now+rounding < graceUntil:
 		l.fail("P6", "session %d has expired in the grace period of term %d, which lasts until %v", id, o.term, graceUntil)
-	case l.settings.replicaFaultsOnly && c != nil && c.up && !c.session.Finished() && !o.sleptThroughGrace(token, l.promised[token], l.now):
+	case l.settings.replicaFaultsOnly && c != nil && c.up && !c.session.Finished() && !o.missedGrace(token, span{l.promised[token], l.now}, l.isolation.spans):
 		l.fail("L5", "session %d of %s has expired, though only replicas and their links have failed", id, c.name)
 	}
 	l.checkProxyGrace(token)
@@ -182,16 +182,16 @@ func (l *ledger) noteKeepAlive(token uint64, at time.Duration) {
 	o.keepAlives[token] = append(o.keepAlives[token], at)
 }
 
-// sleptThroughGrace reports whether, since a session's lease ended, the master has been paused in office for the cell's whole grace period
-// with no KeepAlive of that session in between. No one fault is that long, but several can follow one another.
+// missedGrace reports whether, from the end of a session's lease until now, the master has been paused or isolated in office for the cell's
+// whole grace period with no KeepAlive of that session in between. No one fault is that long, but several can follow one another.
 // The client may then still be waiting, but that binds no master (L6).
-func (o *masterTerm) sleptThroughGrace(token uint64, leaseEnd, now time.Duration) bool {
-	if o.master == nil || leaseEnd == 0 {
+func (o *masterTerm) missedGrace(token uint64, overdue span, isolations []span) bool {
+	if o.master == nil || overdue.from == 0 {
 		return false
 	}
-	from := max(leaseEnd, o.from)
-	for _, until := range append(o.keepAlives[token], now) {
-		if o.master.pausedSince(from)-o.master.pausedSince(until) >= time.Duration(o.longest.Grace) {
+	from := max(overdue.from, o.from)
+	for _, until := range append(o.keepAlives[token], overdue.until) {
+		if covered(span{from, until}, o.master.pauses, isolations) >= time.Duration(o.longest.Grace) {
 			return true
 		}
 		from = max(from, until)

@@ -14,6 +14,9 @@ func (u *simulation) block(paths []netPath, by int) {
 	for _, netPath := range paths {
 		u.net.cuts[netPath.from.id][netPath.to.id] += by
 	}
+	for _, w := range u.worlds {
+		w.noteIsolation()
+	}
 }
 
 func (w *world) cut(paths []netPath) {

@@ -80,11 +80,11 @@ type process struct {
 	reading reading // of the step being taken
 
 	paused   bool
-	pauseAt  pausePoint         // where it is about to be paused, if not atOnce
-	pauseFor time.Duration      // and for how long
-	wakeAt   time.Duration      // while it is paused
-	frozen   []func()           // what it was in the middle of
-	pauses   [][2]time.Duration // all so far, from when to when
+	pauseAt  pausePoint    // where it is about to be paused, if not atOnce
+	pauseFor time.Duration // and for how long
+	wakeAt   time.Duration // while it is paused
+	frozen   []func()      // what it was in the middle of
+	pauses   []span        // all so far, from when to when
 
 	wantsProbe bool // see replica.probe
 
@@ -180,16 +180,8 @@ func (p *process) freeze() {
 	p.note("%s is paused for %v", p.name, p.pauseFor)
 	p.count("pause")
 	p.paused, p.pauseAt, p.wakeAt = true, atOnce, p.now+p.pauseFor
-	p.pauses = append(p.pauses, [2]time.Duration{p.now, p.wakeAt})
+	p.pauses = append(p.pauses, span{p.now, p.wakeAt})
 	p.later(p.pauseFor, p.wake)
-}
-
-// pausedSince returns for how long it has been paused since some time.
-func (p *process) pausedSince(from time.Duration) (sum time.Duration) {
-	for _, pause := range p.pauses {
-		sum += max(min(pause[1], p.now)-max(pause[0], from), 0)
-	}
-	return sum
 }
 
 func (p *process) wake() {

@@ -87,6 +87,7 @@ type world struct {
 	zkClients     []*zkClient
 	ledger        *ledger
 	memberHistory memberHistory
+	isolation     isolation
 
 	neighbour *world // the other cell of the same name, if there is one
 	restored  bool   // it began from a backup

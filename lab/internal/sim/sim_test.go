@@ -65,7 +65,7 @@ func TestSeedsWithTwoCellsOfOneName(t *testing.T) {
 // Each of these once failed, through a wrong oracle or a wait that has since been mended or explained.
 // A change to the simulator or the cores gives a seed another history, so they need not meet the same faults today.
 func TestSeedsThatHaveFailed(t *testing.T) {
-	for _, seed := range []uint64{206, 948, 4530, 42665, 205625, 7011719, 7018220, 7025379, 7103443, 8100030, 9517584, 9611791, 204201344, 500000722} {
+	for _, seed := range []uint64{206, 948, 2852, 4530, 6411, 8033, 42665, 205625, 7011719, 7018220, 7025379, 7103443, 8100030, 9517584, 9611791, 204201344, 500000722} {
 		Sweep(t.Context(), seed, seed, 1, func(v *Violation) { t.Error(v) })
 	}
 }
