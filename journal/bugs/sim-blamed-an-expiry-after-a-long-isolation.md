@@ -19,3 +19,5 @@ A first version ended that time when a replica was added, though no proxy could 
 **Cost.** With no excuse at all, six of those 708 seeds fail. Pauses excused three, and now all are.
 
 **What is left.** With `lease.Lagged` made to do nothing, the same six fail with no excuse, and no other. So these seeds do not catch that mutant, with or without the excuse. The script `stall_short` does.
+Of the 1,471 such seeds up to 20,000, one still fails, as it did before: 17032. Its session expired 6.7 s after its lease, of which the whole cell was paused for 5.5 s, but two handovers lay between the pauses
+and the excuse counts only within one term. L5 allows that expiry. Whether a KeepAlive reached a master in between was not checked.
