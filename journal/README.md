@@ -343,6 +343,8 @@ A page is marked **superseded** where a later one replaced its design. Pages nam
 | [where-the-time-goes](where-the-time-goes.md) | each phase of the main job on many machines, beside the limit of the hardware; and [the runs on one machine](runs/after-the-stages.md) |
 | [many-machines-at-version-8](runs/many-machines-at-version-8.md) | the main job and `region`, up to scale 1, on many machines at cell version 8: the marks, where the time goes, and what machines they need |
 | [figures-of-version-8](runs/figures-of-version-8.md) | the main job and a quarter of a region beside `1c4515cb`, the peers, and the upgrade under load, on 32 cores. The quarter has become slower |
+| [figures-of-0.9](runs/figures-of-0.9.md) | the main job, a quarter of a region and the master's cost after the work on speed, with [the table from before](runs/before-the-speed-of-0.9.md), and what stands in the way |
+| [testing-the-speed-of-0.9](runs/testing-the-speed-of-0.9.md) | what independent tests and a review found in that work, and in the fixes beside it |
 | [after-the-credit](runs/after-the-credit.md) | the main job beside `1c4515cb` with its phases, and a million packed sessions, on 32 cores |
 | [storms-at-version-8](runs/storms-at-version-8.md) | eleven storms, packed at 0.15; how hard a crowd of logins may press, and a backlog that shrank without end |
 | [shards](shards.md) | a master on many cores: phases, against shards that run freely. **Partly superseded** by [stages](stages.md) |
