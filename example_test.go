@@ -118,6 +118,7 @@ func ExampleClient_Watch() {
 
 func ExampleClient_Lease() {
 	c := connect()
+	defer c.Close()
 	for {
 		state, _, changed := c.Lease()
 		if state == bastion.Expired || state == bastion.Closed {
